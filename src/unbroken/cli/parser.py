@@ -67,7 +67,7 @@ def location(text: str) -> str:
 
 
 def place_name(text: str) -> str:
-    """Names a machine or a rack. It is empty where a scheduler knows none, which counts as no flag."""
+    """Names a machine, a rack or a site. It is empty where a scheduler knows none, which counts as no flag."""
     name = text.strip()
     if name.startswith("$"):
         raise ArgumentTypeError(f"{text!r} has a variable that nothing has expanded, so all hosts would get one name")

@@ -52,6 +52,8 @@ def register(add_command: AddCommand) -> None:
         parser.option("--machine NAME", place_name, about, "", unset="the host name")
         about = "hosts with one name may fail together, so each layer is kept in two racks"
         parser.option("--rack NAME", place_name, about, "", unset="none")
+        about = "the link between hosts with different names may be slow, so the layout sends little over it"
+        parser.option("--site NAME", place_name, about, "", unset="none")
         flags.add_dashboard_flag(parser, optional=True)
         # --tensorboard keeps TensorBoard's curves current during the run; that gain was not measured. It is off because
         # it needs an optional package and adds many small files to the store. With the dashboard it took at most 0.4%

@@ -20,6 +20,8 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from unbroken.comm.links import IncomingLink, OutgoingLink, Record
+from unbroken.comm.messages import Path
+from unbroken.comm.paths import path_of
 from unbroken.comm.shared_buffers import Sender
 from unbroken.comm.sockets import Network
 from unbroken.comm.strangers import Strangers
@@ -115,6 +117,11 @@ class PeerConnections:
         """Whether the peer should have answered the dial by now."""
         link = self._peers[name].link
         return bool(link and not link.is_open and time.monotonic() - link.opened_at > _SLOW_HANDSHAKE * self._deadline)
+
+    def path(self, name: str) -> Path | None:
+        """None unless a connection to the peer is open, and leads to another host."""
+        link = self._peers[name].link if self.is_remote(name) else None
+        return path_of(link.line) if link and link.is_open else None
 
     def dial(self, name: str, address: str) -> None:
         """Connects to the peer. Does nothing if there is a connection already."""

@@ -642,6 +642,18 @@ class LinkChecksums(msgspec.Struct, frozen=True, array_like=True):
         return msgspec.msgpack.decode(self.packed, type=dict[Link, int])
 
 
+class Path(msgspec.Struct, frozen=True, array_like=True):
+    """What a worker's kernel has measured on a connection to another site."""
+
+    sent: int
+    """Bytes so far."""
+    rate: int
+    """Bytes a second, in the latest burst."""
+    round_trip: float
+    was_full: bool
+    """Whether the network held that burst back. Otherwise it could have carried more."""
+
+
 class Vote(_Message, frozen=True, omit_defaults=True):
     """A worker is prepared to apply a step: its gradients are all-reduced, and its state still has its hashes."""
 
@@ -664,6 +676,8 @@ class Vote(_Message, frozen=True, omit_defaults=True):
     held_out_metrics: tuple[MetricSums, ...] = ()
     stats_checksum: int = 0
     """For the decision's tally."""
+    paths: dict[str, Path] = {}
+    """By the name of another site, the connection to it that has carried the most."""
 
 
 class Done(_Message, frozen=True):

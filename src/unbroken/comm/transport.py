@@ -28,6 +28,7 @@ import torch
 from unbroken.comm import frames
 from unbroken.comm.connections import PeerConnections
 from unbroken.comm.links import Record
+from unbroken.comm.messages import Path
 from unbroken.comm.shared_buffers import Receiver
 from unbroken.comm.sockets import Codec, Network, encode
 from unbroken.comm.system import REAL_SYSTEM
@@ -213,6 +214,12 @@ class Transport:
 
     def is_remote(self, peer: str) -> bool:
         return self._connections.is_remote(peer)
+
+    def paths(self, sites: Mapping[str, str]) -> dict[str, Path]:
+        """For `Vote.paths`. `sites` has the site of each peer that is in another one."""
+        with self._lock:
+            found = [(site, path) for peer, site in sites.items() if (path := self._connections.path(peer))]
+        return dict(sorted(found, key=lambda pair: pair[1].sent))
 
     @property
     def heartbeat_overdue_at(self) -> float:

@@ -3,7 +3,7 @@
 A witness is a worker of another stage that also holds this one. It runs none of the stage's passes, but it takes part
 in the all-reduce and applies every update. So its sums and hashes are compared like those of any replica.
 
-A stage that is all in one rack gets a witness in another, which keeps its state if that rack is lost.
+A stage that is all in one rack gets a witness in another of its site, which keeps its state if that rack is lost.
 """
 
 from collections import Counter
@@ -12,6 +12,7 @@ from collections.abc import Container, Mapping
 from msgspec.structs import replace
 
 from unbroken.comm import messages as m
+from unbroken.plan.candidate import is_in_one_rack, racks_to_spread_over
 from unbroken.plan.costs import Costs
 from unbroken.plan.layout import Layout
 
@@ -27,23 +28,25 @@ def add_witnesses(layout: Layout, costs: Costs, reports: Mapping[str, m.Report],
     The machines that are `disputing` a result come last, since only a third machine can break a tie.
     """
     layout = replace(layout, witnesses=())
-    racks = {worker: reports[worker].peer.rack for worker in layout.workers}
-    has_racks = len(set(racks.values())) > 1
+    racks = racks_in(layout, reports)
     for stage, group in enumerate(layout.dp_groups):
         machines, own_racks = set(map(m.machine_of, group)), {racks[worker] for worker in group}
-        if len(machines) > 1 and not (has_racks and len(own_racks) == 1):
+        if len(machines) > 1 and not is_in_one_rack([*own_racks]):
             continue
+        sites = {reports[worker].peer.site for worker in group}
+        is_far = {worker: reports[worker].peer.site not in sites for worker in layout.workers}
         duties = Counter(witness for _, witness in layout.witnesses)
         layers = set(map(str, layout.layers_of(stage)))
         ranks = {
             w: (
                 m.machine_of(w) in disputing,
+                is_far[w],
                 racks[w] in own_racks,
                 duties[w],
                 len(layers - reports[w].state_hashes.digests.keys()),
             )
             for w in _workers_after(layout, stage)
-            if m.machine_of(w) not in machines and (len(machines) == 1 or racks[w] not in own_racks)
+            if m.machine_of(w) not in machines and (len(machines) == 1 or not (is_far[w] or racks[w] in own_racks))
         }
         for worker in sorted(ranks, key=ranks.__getitem__):
             witnessed = replace(layout, witnesses=(*layout.witnesses, (stage, worker)))
@@ -51,6 +54,11 @@ def add_witnesses(layout: Layout, costs: Costs, reports: Mapping[str, m.Report],
                 layout = witnessed
                 break
     return layout
+
+
+def racks_in(layout: Layout, reports: Mapping[str, m.Report]) -> dict[str, str | None]:
+    peers = (reports[worker].peer for worker in layout.workers)
+    return racks_to_spread_over({peer.id: (peer.site, peer.rack) for peer in peers})
 
 
 def checks_all(reports: Mapping[str, m.Report]) -> bool:

@@ -106,6 +106,11 @@ def traffic(members: int, elements: int, packed: bool = True) -> Traffic:
     return Traffic(element_bytes * elements * (1 - 1 / members), messages / members)
 
 
+def crossing_bytes(here: int, there: int, members: int, elements: int) -> float:
+    """What the members `here`, in one site, send to those `there`, in another. They receive as much."""
+    return (PACKED_SUM_BYTES + PACKED_TOTAL_BYTES) * elements * here * there / members
+
+
 def _messages(members: int) -> int:
     """The number of messages that all members together send in the reduce-scatter."""
     rows = _rows(members)

@@ -2,8 +2,9 @@
 
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
-from functools import cached_property
-from itertools import pairwise
+from functools import cached_property, lru_cache
+from itertools import groupby, pairwise
+from operator import attrgetter
 from typing import NamedTuple
 
 from unbroken.plan.layout import balance_quotas
@@ -11,6 +12,9 @@ from unbroken.plan.schedule import stage_of_chunk
 
 StageChunks = tuple[tuple[int, int], ...]
 """The start and stop of the layers in each of a stage's model chunks."""
+
+
+_quotas = lru_cache(maxsize=256)(balance_quotas)
 
 
 class WorkerSpec(NamedTuple):
@@ -26,8 +30,21 @@ class WorkerSpec(NamedTuple):
     """Equal for workers between which messages are cheap."""
     host_name: str = ""
     """Equal for workers that may share a mistake."""
-    rack: str = ""
-    """Equal for workers that may fail together."""
+    rack: str | None = ""
+    """Equal for workers that may fail together. None if there is no other rack to spread a group over."""
+    site: str = ""
+    """Equal for workers whose messages cross no slow link."""
+
+
+def racks_to_spread_over(places: Mapping[str, tuple[str, str | None]]) -> dict[str, str | None]:
+    """Each worker's `WorkerSpec.rack`, from its site and the name of its rack. Racks count only within their site."""
+    racks = Counter(site for site, _ in set(places.values()))
+    return {worker: f"{site}/{rack}" if racks[site] > 1 else None for worker, (site, rack) in places.items()}
+
+
+def is_in_one_rack(racks: Sequence[str | None]) -> bool:
+    """Whether a group whose workers have these `WorkerSpec.rack` lacks a second rack that it could have."""
+    return racks[0] is not None and len(set(racks)) == 1
 
 
 class Exposure(NamedTuple):
@@ -44,19 +61,39 @@ class CandidateGroup:
     """A proposed data-parallel group, with the quotas that balance it."""
 
     def __init__(self, workers: Sequence[WorkerSpec], micro_batches: int, bidirectional: bool = False) -> None:
-        speeds = [worker.speed for worker in workers]
+        # Neighbours in a pipeline have about the same ranks, so this order keeps a micro-batch in its site.
+        workers = sorted(workers, key=attrgetter("site"))
+        speeds = tuple(worker.speed for worker in workers)
         self.workers, self.size = tuple(workers), len(workers)
         self.total_speed, self.slowest_speed = sum(speeds), min(speeds)
         self.mean_speed = self.total_speed / self.size
         self.memory = min(worker.memory for worker in workers)
-        self.quotas = balance_quotas(micro_batches, speeds, bidirectional)
+        self.quotas = _quotas(micro_batches, speeds, bidirectional)
         self.largest_quota = max(self.quotas)
         self.makespan = max(quota / speed for quota, speed in zip(self.quotas, speeds, strict=True))
         """How long the group takes for a step, in units of one micro-batch on a typical worker."""
 
     @cached_property
     def is_in_one_rack(self) -> bool:
-        return all(worker.rack == self.workers[0].rack for worker in self.workers)
+        return is_in_one_rack([worker.rack for worker in self.workers])
+
+    @cached_property
+    def sites(self) -> Counter[str]:
+        """How many of the workers are in each site."""
+        if (site := self.workers[0].site) == self.workers[-1].site:
+            return Counter({site: self.size})
+        return Counter(worker.site for worker in self.workers)
+
+    @cached_property
+    def slices(self) -> list[tuple[str, range]]:
+        """Each run of workers in one site, with its slice of the order in which micro-batches are assigned."""
+        if len(self.sites) == 1:
+            return [(self.workers[0].site, range(sum(self.quotas)))]
+        slices, start = [], 0
+        for site, run in groupby(zip(self.workers, self.quotas, strict=True), key=lambda pair: pair[0].site):
+            slices.append((site, range(start, start + sum(quota for _, quota in run))))
+            start = slices[-1][1].stop
+        return slices
 
     @cached_property
     def holdings(self) -> Counter[frozenset[str]]:
@@ -84,6 +121,10 @@ class CandidateLayout:
     @property
     def workers(self) -> list[WorkerSpec]:
         return [worker for dp_group in self.dp_groups for worker in dp_group.workers]
+
+    @property
+    def spans_sites(self) -> bool:
+        return len({site for dp_group in self.dp_groups for site in dp_group.sites}) > 1
 
     @property
     def exposure(self) -> Exposure:

@@ -16,6 +16,7 @@ from unbroken.plan.candidate import CandidateGroup, CandidateLayout
 from unbroken.plan.costs import ChunkCost, Costs, held_bytes, is_lockstep
 from unbroken.plan.layout import Chunk, Layout, LayoutConfig, can_run_both_ways
 from unbroken.plan.schedule import TRAITS, schedule_of
+from unbroken.plan.sites import SiteLinks
 from unbroken.preflight.profile import JobProfile
 
 _PASS_OVERHEAD_SECONDS = 0.0003
@@ -55,7 +56,7 @@ _MIN_BIDIRECTIONAL_REPLICAS = 3
 """The smallest that a data-parallel group may become, in a bidirectional pipeline that the user did not ask for."""
 _MOST_LOCAL_BIDIRECTIONAL_SPLITS = 3
 """Its chunks are twice as large as a V's, and so is the memory of each deferred weight gradient."""
-_IN_FLIGHT_OPTIONS = ((2.0, 1.0), (1.4, 1.02), (1.0, 1.07), (0.5, 1.8), (0.0, math.inf))
+_IN_FLIGHT_OPTIONS = ((2.0, 1.0), (1.4, 1.02), (1.0, 1.07), (0.85, 1.2), (0.7, 1.4), (0.5, 1.8), (0.0, math.inf))
 """In-flight limits, as multiples of the least that keeps all later workers busy, each with its factor on step time."""
 _RUN_AHEAD_OPTIONS = ((4.0, 0.99), (3.0, 0.99))
 """Higher limits for separate hosts with one chunk per stage. If a neighbour is late, only running ahead gives work."""
@@ -64,8 +65,11 @@ _RUN_AHEAD_OPTIONS = ((4.0, 0.99), (3.0, 0.99))
 class CostModel:
     """The step time of one job's candidate layouts, on one kind of network."""
 
-    def __init__(self, profile: JobProfile, costs: Costs, config: LayoutConfig, local: bool, link: float) -> None:
+    def __init__(
+        self, profile: JobProfile, costs: Costs, config: LayoutConfig, local: bool, link: float, sites: SiteLinks
+    ) -> None:
         """`local` says that all workers share one machine. Otherwise they send and receive at `link` bytes a second."""
+        self._sites = sites
         self._profile, self._costs, self._config, self._local = profile, costs, config, local
         self._traits, self._micro_batches = TRAITS[config.schedule], profile.order.micro_batches
         self._rate = _LOCAL_BYTES_PER_SECOND if local else link
@@ -77,12 +81,20 @@ class CostModel:
     def step_seconds(self, candidate: CandidateLayout) -> float:
         """The predicted step time. Infinite if the candidate does not fit its workers' memory or has too few stages."""
         fit = self._in_flight_limits(candidate)
-        return self.seconds_ignoring_memory(candidate) * min(fit[1], len(candidate.dp_groups)) if fit else math.inf
+        return self.seconds_ignoring_memory(candidate, min(fit[1], len(candidate.dp_groups))) if fit else math.inf
 
-    def seconds_ignoring_memory(self, candidate: CandidateLayout) -> float:
+    def lacks_memory(self, candidate: CandidateLayout) -> bool:
+        """Whether workers would wait because their neighbours have no room for enough micro-batches in flight."""
+        fit = self._in_flight_limits(candidate)
+        return fit is None or fit[1] > dict(_IN_FLIGHT_OPTIONS)[1.0]
+
+    def seconds_ignoring_memory(self, candidate: CandidateLayout, slowdown: float = 1.0) -> float:
         loads, chunk_seconds = self.loads(candidate)
         predict = self._seconds_on_one_machine if self._local else self._seconds_between_hosts
-        return max(predict(candidate, loads, chunk_seconds), sum(chunk_seconds))
+        seconds = slowdown * max(predict(candidate, loads, chunk_seconds), sum(chunk_seconds))
+        if candidate.spans_sites:
+            return self._sites.step_seconds(seconds, candidate, self._costs, self.is_bidirectional(candidate))
+        return seconds
 
     def _seconds_on_one_machine(
         self, candidate: CandidateLayout, loads: Sequence[float], chunk_seconds: Sequence[float]
@@ -249,11 +261,29 @@ class CostModel:
         may_run_ahead = 1 < stages == len(sizes) and not (self._local or self._traits.forwards_first)
         run_ahead = _RUN_AHEAD_OPTIONS if may_run_ahead else ()
         for multiple, slowdown in (*run_ahead, *_IN_FLIGHT_OPTIONS):
-            limits = [self._traits.in_flight_limit(self._micro_batches, 1 + math.ceil(multiple * n)) for n in later]
             # Running ahead must not take the memory that a repair needs, which can double the micro-batches in flight.
-            if self._fits(candidate, limits, copies=2 if (multiple, slowdown) in run_ahead else 1):
+            copies = 2 if (multiple, slowdown) in run_ahead else 1
+            if self._fits(candidate, limits := self._limits(later, multiple), copies):
+                return limits, slowdown
+            if multiple == 1 and self._fits(candidate, limits := self._limits(self._busy_later(candidate), 1)):
                 return limits, slowdown
         return None
+
+    def _limits(self, later: Sequence[float], multiple: float) -> list[int]:
+        return [self._traits.in_flight_limit(self._micro_batches, 1 + math.ceil(multiple * n)) for n in later]
+
+    def _busy_later(self, candidate: CandidateLayout) -> list[float]:
+        """For each chunk, the later workers that each of its own must feed, counting them only as far as they are busy.
+
+        The slowest group sets the pace. So one more worker in another group needs no further micro-batch in flight.
+        """
+        groups = [candidate.dp_groups[stage] for stage in candidate.chunk_stages]
+        seconds = [self._costs.chunk(*ends).seconds for ends in pairwise(candidate.cuts)]
+        paces = [own / group.total_speed for own, group in zip(seconds, groups, strict=True)]
+        slowest = max(*paces, 1e-12)
+        busy = [group.size * pace / slowest for pace, group in zip(paces, groups, strict=True)]
+        later = (sum(busy) - fed for fed in accumulate(busy))
+        return [round(workers / group.size, 1) for workers, group in zip(later, groups, strict=True)]
 
     def _fits(self, candidate: CandidateLayout, limits: Sequence[int], copies: int = 1) -> bool:
         chunks: list[list[tuple[int, int, int]]] = [[] for _ in candidate.dp_groups]

@@ -1,6 +1,8 @@
 """The time and the memory that any range of consecutive layers costs one worker. Sizes are in bytes."""
 
 import math
+from bisect import bisect
+from collections import defaultdict
 from collections.abc import Collection, Iterable, Sequence
 from functools import lru_cache
 from itertools import pairwise
@@ -133,6 +135,18 @@ class Costs:
                 sums[row] += numpy.bincount(layers[first], sizes[first], stops[-1]).cumsum()[stops - 1]
         peaks = numpy.maximum.accumulate(self._peaks[:, start : stops[-1]], axis=1)[:, stops - start - 1]
         return numpy.vstack([sums, peaks, numpy.full(len(stops), self._cuts[start]), self._cuts[stops]])
+
+    def sums_by_stages(self, cuts: Sequence[int], chunk_stages: Sequence[int]) -> dict[frozenset[int], float]:
+        """The bytes of gradient sums that each set of stages all-reduces. Only a tied weight is in several stages."""
+        sums: dict[frozenset[int], float] = defaultdict(float)
+        for stage, ends in zip(chunk_stages, pairwise(cuts), strict=True):
+            sums[frozenset([stage])] += self.chunk(*ends).sums
+        for tie in self._profile.ties:
+            stages = [chunk_stages[chunk] for chunk in {bisect(cuts, layer) - 1 for layer in tie.layers}]
+            for stage in stages:
+                sums[frozenset([stage])] -= tie.cost.sum
+            sums[frozenset(stages)] += tie.cost.sum
+        return sums
 
     def worker_memory(self, chunks: Iterable[tuple[int, int, int]], lockstep: bool = False) -> float:
         """The least memory that a worker needs for these chunks, each given as (start, stop, in-flight limit).

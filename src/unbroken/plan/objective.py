@@ -35,6 +35,8 @@ _CHUNK_PENALTY = 0.02
 """For each chunk per stage beyond the second. Those have lost every benchmark, by more than the cost model says."""
 SINGLE_REPLICA_PENALTY = 0.25
 """For a data-parallel group of one, whose failure sends the run back to its last checkpoint."""
+_PAIR_PENALTY = 0.03
+"""For a group of two. One loss halves its speed, and leaves its layers on a single worker."""
 _ONE_RACK_PENALTY = 1.0
 """For a group in one rack, if there are two. Whoever names racks expects to lose one."""
 _LAST_COPY_PENALTY = 1.0
@@ -57,7 +59,7 @@ class Objective:
         is_worth_keeping = previous and not self.is_fresh_start and min(map(len, previous.dp_groups)) > 1
         self._shape = (len(previous.dp_groups), len(previous.chunks)) if previous and is_worth_keeping else None
         self._drift_penalty = _DRIFT_PENALTY * (len({worker.host for worker in workers}) > 1)
-        self.has_racks = len({worker.rack for worker in workers}) > 1
+        self.has_racks = len({worker.rack for worker in workers} - {None}) > 1
         self._payback_seconds = _PAYBACK_SECONDS_AFTER_A_LOSS if growth < 1 else math.inf
         self._profile, self._costs, self._cost_model = profile, costs, cost_model
         self._held = frozenset[str]().union(*{worker.layer_states for worker in workers})
@@ -85,6 +87,7 @@ class Objective:
         seconds *= 1 + sum(min(max(penalty, _MIN_GROUP_PENALTY), _MAX_GROUP_PENALTY) for penalty in repairs)
         seconds *= 1 + _CHUNK_PENALTY * max(candidate.chunks_per_stage - 2, 0)
         seconds *= 1 + SINGLE_REPLICA_PENALTY * (smallest == 1)
+        seconds *= 1 + _PAIR_PENALTY * (smallest <= 2)
         if self.has_racks and any(dp_group.is_in_one_rack for dp_group in dp_groups):
             seconds *= 1 + _ONE_RACK_PENALTY
         seconds *= 1 + _RESHAPE_PENALTY * (self._shape not in (None, (len(dp_groups), len(candidate.chunk_stages))))

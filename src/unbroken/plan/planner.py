@@ -1,9 +1,9 @@
 """Chooses the stages, cuts and data-parallel groups for a set of workers: a few first guesses, then local search."""
 
 import math
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from functools import cache, cached_property, lru_cache, partial
-from itertools import pairwise, product, starmap
+from collections import Counter
+from collections.abc import Iterable, Iterator, Sequence
+from functools import cached_property, partial
 from statistics import median_low
 from typing import NamedTuple
 
@@ -11,46 +11,35 @@ import numpy
 
 from unbroken.errors import Refused
 from unbroken.numerics.names import layer_name
-from unbroken.plan.candidate import CandidateGroup, CandidateLayout, Exposure, WorkerSpec
+from unbroken.plan.candidate import CandidateGroup, CandidateLayout, WorkerSpec, racks_to_spread_over
 from unbroken.plan.cost_model import REMOTE_BYTES_PER_SECOND, CostModel
 from unbroken.plan.costs import Costs, quiesce_seconds
-from unbroken.plan.cuts import CutSearch, dp_group_sizes, proportional_cuts
-from unbroken.plan.layout import GOLDEN, Layout, LayoutConfig
+from unbroken.plan.guesses import MANY_HOSTS, MANY_WORKERS, Guesses, count_hosts, deepest
+from unbroken.plan.layout import Layout, LayoutConfig
 from unbroken.plan.local_search import local_search
 from unbroken.plan.objective import SINGLE_REPLICA_PENALTY, TRANSFER_BYTES_PER_SECOND, Objective
 from unbroken.plan.packing import Packing, Shortfall
 from unbroken.plan.placement import Placement, ranks_in
 from unbroken.plan.schedule import TRAITS
+from unbroken.plan.sites import Crossing, Pair, SiteLinks, crossings
 from unbroken.plan.spreading import domains_of, spread
-from unbroken.plan.unequal import IN_FLIGHT_SHARES, UnequalGuesses, teams_by_memory
+from unbroken.plan.unequal import IN_FLIGHT_SHARES, Guess, Reuse, UnequalGuesses, teams_by_memory
 from unbroken.preflight.profile import JobProfile
 
 VERY_SLOW = 0.3
 """A worker with this share of the typical speed, or less, may be left out."""
-_MANY_HOSTS, _MIN_HALVING_GAIN = 16, 0.15
-"""On more hosts than this, half of the workers are left out if that takes this share off the step time."""
+_MIN_HALVING_GAIN = 0.15
+"""On many hosts, half of the workers are left out if that takes this share off the step time."""
 _MIN_REPLICAS_AFTER_HALVING = 3
 """A gain in speed must not make a failure cost a restore from the checkpoint."""
-_TWO_WAY_REPLICAS = 6
-"""`auto` starts a bidirectional pipeline only with groups this large."""
-_LARGEST_LOCAL_TWO_WAY_MESSAGE = 2 << 20
-"""In bytes. On one machine, a bidirectional pipeline with larger activations took a third more memory."""
-_TAPERS = (), (0.75,), (0.5, 0.75, 0.75), (0.5, 0.5, 0.75, 0.75)
-"""Sizes to try for the first stages of a pipeline on many hosts, relative to the later stages."""
-_MIN_TAPERED_REPLICAS = 4
+_TOLERATED_SHARE, _TOLERATED_SECONDS = 0.03, 0.05
+"""A newcomer gets a place unless that is predicted to add more than both to a step, which is the prediction's error."""
+_NOTICEABLE_LINK = 0.1
+"""No site is left out unless the links between sites add this share to a step."""
 _COLD_STEP = 0.5
 """The first step of a new layout takes this share longer, since it touches new memory."""
 _FINALISTS = 3
 """Local search starts from this many of the best guesses."""
-_STAGES_TRIED = 128
-"""The numbers of stages that are tried add up to about this at most, which bounds the time of a search."""
-_MANY_WORKERS = 128
-"""With more, each guess takes long to place. So those with the most chunks, which have never won, are left out."""
-
-_Shape = tuple[tuple[int, ...], tuple[int, ...]]
-"""The cuts of a candidate, and the sizes of its groups."""
-_Place = Callable[[Sequence[int], Sequence[int]], CandidateLayout]
-"""Makes a candidate of a `_Shape`."""
 
 
 class Plan(NamedTuple):
@@ -68,17 +57,26 @@ class _Option(NamedTuple):
 class Planner:
     """Plans the layouts of one job. `plan` is the entry point."""
 
-    def __init__(self, profile: JobProfile, config: LayoutConfig, link: float = REMOTE_BYTES_PER_SECOND) -> None:
+    def __init__(
+        self,
+        profile: JobProfile,
+        config: LayoutConfig,
+        link: float = REMOTE_BYTES_PER_SECOND,
+        sites: SiteLinks | None = None,
+    ) -> None:
         """`link` is the rate at which a worker sends to other hosts or receives from them, in bytes a second."""
+        self._sites = sites or SiteLinks()
         self._profile, self._config, self._costs = profile, config, Costs(profile)
         self._traits, self._micro_batches = TRAITS[config.schedule], profile.order.micro_batches
         self._layer_seconds = numpy.array([layer.seconds for layer in profile.layers])
         self._max_stages = min(config.max_stages or len(profile.layers), len(profile.layers))
-        self._cost_models = {local: CostModel(profile, self._costs, config, local, link) for local in (False, True)}
+        self._cost_models = {
+            local: CostModel(profile, self._costs, config, local, link, self._sites) for local in (False, True)
+        }
         self._lowest_limit = self._traits.in_flight_limit(self._micro_batches, 1)
         self._placement = Placement(profile, config.stages, self._max_stages)
-        self._cut_search = lru_cache(maxsize=2)(self._new_cut_search)
-        self._cuts, self.least_stages = cache(self._balanced_cuts), cache(self._least_stages)
+        self._guesses = Guesses(profile, config, self._costs, self._placement, self._sites)
+        self.least_stages = self._guesses.least_stages
 
     @cached_property
     def _packing(self) -> Packing:
@@ -112,11 +110,6 @@ class Planner:
                 "split the layer, or lower micro_batch."
             )
         raise Refused(f"The model does not fit --max-stages {self._max_stages} with --memory {_mib(memory)}.")
-
-    def _least_stages(self, memory: int) -> int | None:
-        """The fewest allowed stages with which the model fits workers of `memory` bytes. None if it never does."""
-        stages = self._cut_search(memory).least_stages()
-        return stages if stages and stages <= self._max_stages else None
 
     def usable(self, workers: Sequence[WorkerSpec]) -> list[WorkerSpec]:
         """The workers, if some of them can form a pipeline. Empty otherwise. `plan` decides which stay spares."""
@@ -152,20 +145,52 @@ class Planner:
         """The best layout for `usable` workers. It stays close to the `previous` layout unless a change pays.
 
         With `keep_shape`, other numbers of stages or chunks are tried only if the previous ones no longer work.
-        With `fewest_spares`, a small worker gets a place if any can be found, even if the run is better off without it.
+        With `fewest_spares`, a worker gets a place if any can be found, even if the run is better off without it.
         """
         distinct: dict[frozenset[str], frozenset[str]] = {}  # Equal sets compare at once only if they are one object.
-        workers = [w._replace(layer_states=distinct.setdefault(w.layer_states, w.layer_states)) for w in workers]
+        racks = racks_to_spread_over({worker.id: (worker.site, worker.rack) for worker in workers})
+        workers = [
+            w._replace(layer_states=distinct.setdefault(w.layer_states, w.layer_states), rack=racks[w.id])
+            for w in workers
+        ]
         best = self._best(workers, previous, keep_shape, fewest_spares)
         if not keep_shape and (halved := self._with_faster_half(best, workers, previous)):
             return halved
         # Even with no micro-batch, a worker has to all-reduce and update, so a very slow worker holds up the rest.
-        rest = [worker for worker in workers if worker.speed > VERY_SLOW]
-        if len(rest) < len(workers) and self.usable(rest):
-            without = self._best(rest, previous, keep_shape, fewest_spares)
-            if not _loses_a_rack(best, without, workers):
-                return min(best, without, key=lambda p: p.seconds * (1 + SINGLE_REPLICA_PENALTY * (_replicas(p) == 1)))
-        return best
+        teams = [[worker for worker in workers if worker.speed > VERY_SLOW]]
+        if not (keep_shape or fewest_spares):
+            teams += self._without_a_site(best, workers)
+        plans = [best]
+        for team in teams:
+            if len(team) < len(workers) and self.usable(team):
+                without = self._best(team, previous, keep_shape, fewest_spares)
+                plans += [] if self._loses_a_rack(best, without, workers) else [without]
+        return min(plans, key=lambda plan: plan.seconds * (1 + SINGLE_REPLICA_PENALTY * (_replicas(plan) == 1)))
+
+    def _without_a_site(self, best: Plan, workers: Sequence[WorkerSpec]) -> list[list[WorkerSpec]]:
+        """Teams that could be faster, since a site's link may cost more than its workers add. It is tried first."""
+        sites = Counter(worker.site for worker in workers)
+        if len(sites) == 1 or not self._sites.are_measured(workers):
+            return []
+        in_one_site = [worker._replace(site="") for worker in workers]
+        if _replicas(best) > 1 and best.seconds < (1 + _NOTICEABLE_LINK) * self.predict(best.layout, in_one_site):
+            return []
+        (largest, _), *others = sites.most_common()
+        teams = [[worker for worker in workers if worker.site == largest]]
+        if len(others) > 1:
+            teams += [[worker for worker in workers if worker.site != site] for site in sites]
+        return [team for team in teams if self._ideal_seconds(team) < best.seconds]
+
+    def _ideal_seconds(self, workers: Sequence[WorkerSpec]) -> float:
+        return self._micro_batches * float(self._layer_seconds.sum()) / sum(worker.speed for worker in workers)
+
+    def _loses_a_rack(self, plan: Plan, smaller: Plan, workers: Sequence[WorkerSpec]) -> bool:
+        """Whether a plan for fewer of the `workers` has a group in one rack, which the plan for all of them has not."""
+        before, after = (self._as_candidate(one.layout, workers).exposure.in_one_rack for one in (plan, smaller))
+        return before == 0 < after
+
+    def crossings(self, layout: Layout, workers: Sequence[WorkerSpec]) -> dict[Pair, Crossing]:
+        return crossings(self._as_candidate(layout, workers), self._costs, layout.bidirectional)
 
     def predict(self, layout: Layout, workers: Sequence[WorkerSpec]) -> float:
         """The step time of an existing layout in seconds, if its quotas were balanced for the workers' speeds."""
@@ -192,30 +217,63 @@ class Planner:
     def _best(
         self, workers: Sequence[WorkerSpec], previous: Layout | None, keep_shape: bool, fewest_spares: bool
     ) -> Plan:
-        """The best layout that uses all these workers, except those that are too small to help."""
-        largest = max(worker.memory for worker in workers)
-        if all(worker.memory == largest for worker in workers):
-            return self._to_plan(self._search(workers, previous, keep_shape).candidate)
+        """The best layout that uses all these workers, except those that are too small, or that would do harm."""
+        largest, present = max(worker.memory for worker in workers), self._present(workers, previous)
+        is_acceptable = partial(self._is_acceptable, present, len(workers), fewest_spares)
         # Sizes often differ by too little to matter. The best layout for equals then suits these workers just as well.
-        for_equals = self._search([worker._replace(memory=largest) for worker in workers], previous, keep_shape)
-        same = self._as_candidate(self._to_plan(for_equals.candidate).layout, workers)
-        is_intact = previous and set(previous.workers) <= {worker.id for worker in workers}
-        present = self._as_candidate(previous, workers) if previous and is_intact else None
-        is_as_safe = not (present and same.exposure.exceeds(present.exposure))
-        if is_as_safe and self._objective(workers, previous)(same) <= for_equals.score:
+        if all(worker.memory == largest for worker in workers):
+            same, costs_nothing = self._search(workers, previous, keep_shape).candidate, True
+        else:
+            for_equals = self._search([worker._replace(memory=largest) for worker in workers], previous, keep_shape)
+            same = self._as_candidate(self._to_plan(for_equals.candidate).layout, workers)
+            costs_nothing = self._objective(workers, previous)(same) <= for_equals.score
+        if costs_nothing and is_acceptable(same, _TOLERATED_SHARE, _TOLERATED_SECONDS):
             return self._to_plan(same)
         options = self._unequal_options(workers, previous, keep_shape)
-        if present and (seconds := self._step_seconds(present)) < math.inf:
-            # A layout that still has all its workers gives way only to one that is neither slower nor less safe.
-            options = [option for option in options if self._is_as_good(option.candidate, present.exposure, seconds)]
-            options.append(_Option(self._objective(present.workers, previous)(present), present))
+        if present:
+            tolerance = (_TOLERATED_SHARE, _TOLERATED_SECONDS) if costs_nothing else (0.0, 0.0)
+            options = [option for option in options if is_acceptable(option.candidate, *tolerance)]
+            if not (options and costs_nothing):
+                options.append(_Option(self._objective(present.workers, previous)(present), present))
         return self._to_plan(min(options, key=partial(self._rank, fewest_spares=fewest_spares)).candidate)
 
-    def _is_as_good(self, candidate: CandidateLayout, exposure: Exposure, seconds: float) -> bool:
-        """A second rack is worth some speed."""
-        own = candidate.exposure
-        gains_a_rack = own.in_one_rack < exposure.in_one_rack
-        return not own.exceeds(exposure) and (gains_a_rack or self._step_seconds(candidate) <= seconds)
+    def _present(self, workers: Sequence[WorkerSpec], previous: Layout | None) -> CandidateLayout | None:
+        """The previous layout with the workers that it still has, if the run could go on with those alone."""
+        if previous is None or previous.stages > self._max_stages:
+            return None
+        members = set(previous.workers)
+        survivors = [worker for worker in workers if worker.id in members]
+        is_intact = len(survivors) == len(members)
+        present = self._as_candidate(previous, survivors) if is_intact else self._placement.adapt(previous, survivors)
+        return present if present and self._step_seconds(present) < math.inf else None
+
+    def _is_acceptable(
+        self,
+        present: CandidateLayout | None,
+        workers: int,
+        fewest_spares: bool,
+        candidate: CandidateLayout,
+        share: float,
+        seconds: float,
+    ) -> bool:
+        """A newcomer must make the run neither less safe nor slower, by more than this `share` and these `seconds`.
+
+        A second holder, machine or rack is worth any speed, and a link between sites has to be tried to be measured.
+        """
+        if present is None:
+            return True
+        before, after = present.exposure, candidate.exposure
+        if workers == present.world_size:  # With no newcomer, speed may be worth more layers where some are at risk.
+            return all(old or not new for old, new in zip(before, after, strict=True))
+        if fewest_spares and candidate.world_size > present.world_size:
+            return True
+        if after.exceeds(before):
+            return False
+        gains_a_machine = _machines(present) == 1 < _machines(candidate)
+        gains_a_site = candidate.spans_sites and not self._sites.are_measured(candidate.workers)
+        limit = self._step_seconds(present)
+        limit += max(share * limit, seconds)
+        return after != before or gains_a_machine or gains_a_site or self._step_seconds(candidate) <= limit
 
     def _rank(self, option: _Option, fewest_spares: bool = False) -> tuple[float, ...]:
         """No gain from a small worker is worth the run's replicas, or the schedule that the user has asked for."""
@@ -239,18 +297,28 @@ class Planner:
             )
         if options and keep_shape:
             return options
-        fewest, ranks = self.fewest_stages(workers) or 1, ranks_in(previous)
+        fewest = self.fewest_stages(workers) or 1
         typical = max(self.least_stages(median_low(worker.memory for worker in workers)) or 2 * fewest, fewest)
-        depths = range(fewest, min(self._max_stages, len(workers), _deepest(typical)) + 1)
-        for team in filter(self._fit_as_equals, teams_by_memory(workers)):
-            # A large run could not gain from a far deeper pipeline, and would take long to search for one.
-            if len(team) <= _MANY_WORKERS or self._depths(team).start < depths.stop:
-                options.append(self._search(team, previous, keep_shape=False))
-        guesses = self._unequal.guesses(workers, depths, self._objective(workers, previous).reusable_bytes)
-        fitted = (
-            CandidateLayout(cuts, [self._placement.keep_ranks(g, ranks) for g in groups]) for cuts, groups in guesses
-        )
-        return options + self._improve_best(fitted, previous)
+        depths = range(fewest, min(self._max_stages, len(workers), deepest(typical)) + 1)
+        reuse = self._objective(workers, previous).reusable_bytes
+        chains = self._improve_best(self._chains(workers, depths, reuse, previous), previous)
+        if chains and len(workers) > MANY_WORKERS:  # The other guesses would take long, and seldom win.
+            return options + chains
+        teams = filter(self._fit_as_equals, teams_by_memory(workers))
+        options += [self._search(team, previous, keep_shape=False) for team in teams]
+        fitted = self._candidates(self._unequal.guesses(workers, depths, reuse), previous)
+        return options + chains + self._improve_best(fitted, previous)
+
+    def _chains(
+        self, workers: Sequence[WorkerSpec], depths: range, reuse: Reuse, previous: Layout | None
+    ) -> Iterator[CandidateLayout]:
+        return self._candidates(self._unequal.chains(self._sites.in_order(workers), depths, reuse), previous)
+
+    def _candidates(self, guesses: Iterable[Guess], previous: Layout | None) -> Iterator[CandidateLayout]:
+        ranks = ranks_in(previous)
+        for cuts, groups in guesses:
+            if len(groups) <= self._max_stages:
+                yield CandidateLayout(cuts, [self._placement.keep_ranks(group, ranks) for group in groups])
 
     def _improve_best(self, candidates: Iterable[CandidateLayout], previous: Layout | None) -> list[_Option]:
         """Improves the best few of the `candidates` that fit. Each may have other workers."""
@@ -261,7 +329,8 @@ class Planner:
                 in_two_racks = _in_two_racks(candidate, objective)
                 options.append((_Option(objective(in_two_racks), in_two_racks), objective))
         options.sort(key=lambda pair: self._rank(pair[0]))
-        return [self._improve([one.candidate], objective) for one, objective in options[:_FINALISTS]]
+        finalists = 1 if options and options[0][0].candidate.world_size > MANY_WORKERS else _FINALISTS
+        return [self._improve([one.candidate], objective) for one, objective in options[:finalists]]
 
     def _to_plan(self, candidate: CandidateLayout) -> Plan:
         cost_model = self._cost_model(candidate.workers)
@@ -276,9 +345,10 @@ class Planner:
         adapted = self._placement.adapt(previous, workers) if previous else None
         finalists = [adapted] if adapted and objective(adapted) < math.inf else []
         if not (finalists and keep_shape):
-            place = partial(self._placement.place, _speeds_mixed(workers), objective, ranks_in(previous))
-            tapered = self._tapered_guesses(workers, objective, ranks_in(previous))
-            guesses = [*starmap(place, self._two_way_guesses(workers)), *self._guesses(workers, place), *tapered]
+            guesses = [*self._guesses.all(workers, cost_model, objective, ranks_in(previous))]
+            if guesses and cost_model.lacks_memory(min(guesses, key=objective)):
+                chains = self._chains(workers, self._guesses.depths(workers), objective.reusable_bytes, previous)
+                guesses += [guess for guess in chains if guess.world_size == len(workers)]
             guesses = sorted((_in_two_racks(guess, objective) for guess in guesses), key=objective)
             requested = filter(cost_model.is_bidirectional, guesses) if self._traits.bidirectional else ()
             if feasible := [candidate for candidate in requested if objective(candidate) < math.inf]:
@@ -298,8 +368,7 @@ class Planner:
 
     def _with_faster_half(self, best: Plan, workers: Sequence[WorkerSpec], previous: Layout | None) -> Plan | None:
         """A plan for the faster half of many hosts, if a step is mostly communication and enough replicas remain."""
-        compute_seconds = self._micro_batches * self._layer_seconds.sum() / sum(worker.speed for worker in workers)
-        if _hosts(workers) <= _MANY_HOSTS or 4 * compute_seconds > best.seconds:
+        if count_hosts(workers) <= MANY_HOSTS or 4 * self._ideal_seconds(workers) > best.seconds:
             return None
         ranked = sorted(workers, key=lambda worker: (-worker.speed, not worker.layer_states))
         faster, slower = ranked[: len(ranked) // 2], ranked[len(ranked) // 2 :]
@@ -307,106 +376,11 @@ class Planner:
         if not self.usable(faster) or any(worker.layer_states - held for worker in slower):
             return None
         halved = self.plan(faster, previous)
-        safe = _replicas(halved) >= _MIN_REPLICAS_AFTER_HALVING and not _loses_a_rack(best, halved, workers)
+        safe = _replicas(halved) >= _MIN_REPLICAS_AFTER_HALVING and not self._loses_a_rack(best, halved, workers)
         return halved if safe and halved.seconds < (1 - _MIN_HALVING_GAIN) * best.seconds else None
 
     def _cost_model(self, workers: Sequence[WorkerSpec]) -> CostModel:
-        return self._cost_models[_hosts(workers) == 1]
-
-    def _new_cut_search(self, memory: int) -> CutSearch:
-        return CutSearch(self._costs, memory, self._lowest_limit, self._config.stages)
-
-    def _balanced_cuts(self, stages: int, workers: int, memory: int, most_in_flight: int) -> tuple[int, ...] | None:
-        limits = [min(most_in_flight, stages - stage, self._micro_batches) for stage in range(stages)]
-        limits = [self._traits.in_flight_limit(self._micro_batches, limit) for limit in limits]
-        return self._cut_search(memory).balanced(limits, workers, self._micro_batches)
-
-    def _guesses(self, workers: Sequence[WorkerSpec], place: _Place) -> Iterator[CandidateLayout]:
-        """Candidates with equal and with balanced group sizes, for a few numbers of stages from the least that fits."""
-        count, memory, seconds = len(workers), min(worker.memory for worker in workers), self._layer_seconds
-        layers = len(seconds)
-        for stages in self._depths(workers):
-            cuts = self._cuts(stages, count, memory, stages) or self._cuts(stages, count, memory, 1)
-            if cuts is None:
-                continue
-            equal, balanced = _equal_sizes(count, stages), self._group_sizes(cuts, stages, count)
-            # Each pair has the stages' shares of the model's time, and the sizes of their groups.
-            shapes = [(equal, equal), (balanced, balanced)]
-            if count > layers:  # One extra worker is then too little for an extra layer, so try equal shares too.
-                shapes.append(((1,) * stages, equal))
-            chunk_counts = [n for n in self._traits.chunks_per_stage if n == 1 or 1 < stages <= layers // n]
-            if count > _MANY_WORKERS:
-                chunk_counts = chunk_counts[:2]
-            options = ((proportional_cuts(seconds, shares, n), sizes) for n in chunk_counts for shares, sizes in shapes)
-            proportional = [place(*option) for option in self._with_fitted_sizes(options, workers)]
-            yield from proportional
-            if 1 in chunk_counts or all(self._cost_model(workers).step_seconds(c) == math.inf for c in proportional):
-                yield (candidate := place(cuts, balanced))
-                if self._cost_model(workers).step_seconds(candidate) == math.inf:  # The cuts may fit only in lockstep.
-                    yield place(cuts, equal)
-
-    def _depths(self, workers: Sequence[WorkerSpec]) -> range:
-        least = self.least_stages(min(worker.memory for worker in workers)) or 1
-        depths = range(least, min(self._max_stages, len(workers), _deepest(least)) + 1)
-        return depths[:: min(math.ceil(sum(depths) / _STAGES_TRIED), math.ceil(len(depths) / 2))]
-
-    def _tapered_guesses(
-        self, workers: Sequence[WorkerSpec], objective: Objective, ranks: Mapping[str, int]
-    ) -> Iterator[CandidateLayout]:
-        """On many hosts, pipelines whose first stages have fewer layers, and the fastest workers.
-
-        Every step ends with the first stages' all-reduces, for which all other workers wait. The gain is too small to
-        pay for sorting workers that have their places already.
-        """
-        if _hosts(workers) <= _MANY_HOSTS or 1 not in self._traits.chunks_per_stage or not objective.is_fresh_start:
-            return
-        fastest_first = sorted(workers, key=lambda worker: -worker.speed)
-        speeds, seconds = numpy.array([worker.speed for worker in fastest_first]), self._layer_seconds
-        for stages, taper in product(self._depths(workers), _TAPERS):
-            cuts = proportional_cuts(seconds, [*taper, *[1.0] * stages][:stages], 1)
-            edges = proportional_cuts(speeds, [seconds[start:stop].sum() for start, stop in pairwise(cuts)], 1)
-            if min(sizes := [stop - start for start, stop in pairwise(edges)]) >= _MIN_TAPERED_REPLICAS:
-                yield self._placement.place(fastest_first, objective, ranks, cuts, sizes)
-
-    def _two_way_guesses(self, workers: Sequence[WorkerSpec]) -> Iterator[_Shape]:
-        """Bidirectional pipelines. They have fewer messages and wider groups than a V, but need more memory.
-
-        So `auto` tries them only between hosts, or if one layer takes more than a stage's share of the time, and the
-        groups would be too narrow to make up for that.
-        """
-        least = self._config.stages
-        is_lumpy = self._layer_seconds.max() > self._layer_seconds.sum() / least
-        is_narrow = len(workers) < _TWO_WAY_REPLICAS * least
-        suits_one_machine = is_lumpy and is_narrow and max(self._costs.bytes_at_cut) <= _LARGEST_LOCAL_TWO_WAY_MESSAGE
-        if self._traits.bidirectional:
-            fewest, too_many = 1, 2 * (self.least_stages(min(worker.memory for worker in workers)) or least)
-        elif self._config.schedule == "auto" and (_hosts(workers) > 1 or suits_one_machine):
-            fewest, too_many = 2, least  # A single group would not cut the model at all.
-        else:
-            return
-        for groups in range(max(fewest, math.ceil(least / 2)), too_many):
-            if 2 * groups <= min(self._max_stages, len(workers)):
-                sizes = _equal_sizes(len(workers), groups)
-                shapes = self._with_fitted_sizes([(proportional_cuts(self._layer_seconds, sizes, 2), sizes)], workers)
-                yield from (s for s in shapes if self._traits.bidirectional or min(s[1]) >= _TWO_WAY_REPLICAS)
-
-    def _with_fitted_sizes(self, shapes: Iterable[_Shape], workers: Sequence[WorkerSpec]) -> Iterable[_Shape]:
-        """On one machine, each shape is also tried with the groups that suit its cuts.
-
-        A large layer, such as a language model's head, can leave its stage with far more than the intended share.
-        """
-        found = list(shapes)
-        if _hosts(workers) == 1:
-            found += [(cuts, self._group_sizes(cuts, len(sizes), len(workers))) for cuts, sizes in found]
-        return dict.fromkeys(found)
-
-    def _group_sizes(self, cuts: Sequence[int], stages: int, workers: int) -> tuple[int, ...]:
-        return dp_group_sizes(self._costs, cuts, stages, workers, self._micro_batches)
-
-
-def _deepest(least: int) -> int:
-    """The most stages that are worth trying, if the model needs at `least` so many."""
-    return least + 2 + least // 2
+        return self._cost_models[count_hosts(workers) == 1]
 
 
 def _in_two_racks(guess: CandidateLayout, objective: Objective) -> CandidateLayout:
@@ -416,26 +390,8 @@ def _in_two_racks(guess: CandidateLayout, objective: Objective) -> CandidateLayo
     return guess
 
 
-def _loses_a_rack(plan: Plan, smaller: Plan, workers: Sequence[WorkerSpec]) -> bool:
-    """Whether a plan for fewer of the `workers` has a group in one rack, which the plan for all of them has not."""
-    racks = {worker.id: worker.rack for worker in workers}
-    return plan.layout.groups_within_one(racks.__getitem__) == 0 < smaller.layout.groups_within_one(racks.__getitem__)
-
-
-def _speeds_mixed(workers: Sequence[WorkerSpec]) -> Sequence[WorkerSpec]:
-    """An order in which any long stretch has the average speed. With few hosts, the local search evens groups out."""
-    if _hosts(workers) <= _MANY_HOSTS or len({worker.speed for worker in workers}) == 1:
-        return workers
-    ranked = sorted(workers, key=lambda worker: -worker.speed)
-    return [ranked[rank] for rank in sorted(range(len(ranked)), key=lambda rank: rank * GOLDEN % 1)]
-
-
-def _equal_sizes(workers: int, groups: int) -> tuple[int, ...]:
-    return tuple((workers + group) // groups for group in range(groups))
-
-
-def _hosts(workers: Sequence[WorkerSpec]) -> int:
-    return len({worker.host for worker in workers})
+def _machines(candidate: CandidateLayout) -> int:
+    return len({worker.host_name for worker in candidate.workers})
 
 
 def _replicas(plan: Plan) -> int:

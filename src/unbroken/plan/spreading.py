@@ -1,6 +1,7 @@
 """Spreads each data-parallel group over two machines and two racks, by letting workers change places.
 
 A second machine checks the group's updates. A second rack keeps its state when a whole rack is lost.
+Only workers of one site change places, so no more crosses the links between sites.
 """
 
 import math
@@ -10,7 +11,7 @@ from operator import attrgetter
 
 from unbroken.plan.candidate import CandidateLayout, WorkerSpec
 
-Domain = Callable[[WorkerSpec], str]
+Domain = Callable[[WorkerSpec], str | None]
 """Names what a worker shares with others: its machine, or its rack."""
 _DOMAINS: tuple[Domain, ...] = attrgetter("host_name"), attrgetter("rack")
 _SWAPS_TRIED = 8
@@ -18,7 +19,7 @@ _SWAPS_TRIED = 8
 
 def domains_of(workers: Sequence[WorkerSpec]) -> list[Domain]:
     """The kinds of domain of which these workers have several, from the narrowest to the widest."""
-    return [domain for domain in _DOMAINS if len(set(map(domain, workers))) > 1]
+    return [domain for domain in _DOMAINS if len(set(map(domain, workers)) - {None}) > 1]
 
 
 def spread(
@@ -35,7 +36,7 @@ def spread(
 
 def _is_confined(workers: Sequence[WorkerSpec], domain: Domain) -> bool:
     first = domain(workers[0])
-    return len(workers) > 1 and all(domain(worker) == first for worker in workers)
+    return len(workers) > 1 and first is not None and all(domain(worker) == first for worker in workers)
 
 
 def _swaps(candidate: CandidateLayout, stage: int, domain: Domain) -> Iterator[CandidateLayout]:
@@ -46,6 +47,8 @@ def _swaps(candidate: CandidateLayout, stage: int, domain: Domain) -> Iterator[C
         foreign = [worker for worker in reversed(group.workers) if domain(worker) != domain(own)]
         is_mixed = not _is_confined(group.workers, domain)
         for worker in foreign if len(foreign) > 1 or group.size == 1 else ():
+            if worker.site != own.site:
+                continue
             may_not_fit = worker.memory < groups[stage].memory or own.memory < group.memory
             rank = may_not_fit, is_mixed, bool(worker.layer_states), round(abs(worker.speed - own.speed), 1)
             options.append((rank, other, worker))

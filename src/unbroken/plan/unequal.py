@@ -2,12 +2,14 @@
 
 import math
 from bisect import bisect_left
+from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
-from functools import lru_cache
+from functools import lru_cache, partial
 from heapq import heappush, heapreplace
-from itertools import pairwise
+from itertools import chain, pairwise, product
 
 from unbroken.plan.candidate import StageChunks, WorkerSpec, chunks_by_stage
+from unbroken.plan.chain import Chain
 from unbroken.plan.costs import Costs
 from unbroken.plan.cuts import PLACES, cuts_for_groups, spread_places
 from unbroken.plan.packing import Packing, Pipeline
@@ -15,6 +17,7 @@ from unbroken.plan.schedule import Traits, stage_of_chunk
 
 IN_FLIGHT_SHARES = 2.0, 1.0, 0.5, 0.0
 """The in-flight limits that a worker may need room for, as multiples of those of 1F1B. 0 stands for lockstep."""
+_CHAIN_SHARES = 2.0, 1.0
 _DEPTHS_TRIED = 6
 
 Groups = list[list[WorkerSpec]]
@@ -42,6 +45,19 @@ class UnequalGuesses:
                 for groups in self._fill(cuts, share, ranked, replicas):
                     yield cuts, self._reseat(groups, cuts, self.needs(cuts, [replicas] * len(groups), share), reuse)
 
+    def chains(self, sites: Sequence[Sequence[WorkerSpec]], depths: range, reuse: Reuse) -> Iterator[Guess]:
+        """Each stage is in one site."""
+        for team, share, stages in product(_teams(sites), _CHAIN_SHARES, dict.fromkeys((depths[0], depths[-1]))):
+            if links := Chain(self._costs, team, partial(self._limit, share=share), stages).build():
+                cuts = (*(link.start for link in links), len(self._costs.bytes_at_cut) - 1)
+                groups, needs = [link.workers for link in links], [link.need for link in links]
+                placed = {worker.id for worker in chain(*groups)}
+                for site in sites:
+                    own = [stage for stage, group in enumerate(groups) if group[0].site == site[0].site]
+                    left = sorted((worker for worker in site if worker.id not in placed), key=lambda w: w.memory)
+                    self._add_to_the_busiest(groups, own, left, cuts, needs)
+                yield cuts, self._reseat(groups, cuts, needs, reuse)
+
     def needs(self, cuts: Sequence[int], sizes: Sequence[int], share: float) -> list[float]:
         """The memory that a worker of each stage needs, if the groups have these `sizes`."""
         chunks: list[list[tuple[int, int, int]]] = [[] for _ in sizes]
@@ -51,7 +67,7 @@ class UnequalGuesses:
         lockstep = len(cuts) - 1 == len(sizes) and self._is_lockstep(len(sizes), share)
         return [self._costs.worker_memory(own, lockstep) for own in chunks]
 
-    def _limit(self, later_chunks: int, replicas: int, share: float) -> int:
+    def _limit(self, later_chunks: float, replicas: int, share: float) -> int:
         limit = self._traits.in_flight_limit(self._micro_batches, 1 + math.ceil(share * later_chunks))
         return min(limit, math.ceil(self._micro_batches / replicas))
 
@@ -102,8 +118,7 @@ class UnequalGuesses:
         stages, least = range(len(cuts) - 1), min(replicas, 2)
         needs = self.needs(cuts, [replicas] * len(stages), share)
         left, groups = list(reversed(ranked)), [list[WorkerSpec]() for _ in stages]
-        by_need = sorted(stages, key=needs.__getitem__)
-        for stage in reversed(by_need):
+        for stage in sorted(stages, key=needs.__getitem__)[::-1]:
             first = bisect_left(left, needs[stage], key=lambda worker: worker.memory)
             groups[stage] = left[first : first + least]
             del left[first : first + least]
@@ -111,6 +126,14 @@ class UnequalGuesses:
             return
         if self._is_lockstep(len(stages), share):  # Groups of very unequal size would break the lockstep.
             yield [list(group) for group in groups]
+        self._add_to_the_busiest(groups, stages, left, cuts, needs)
+        yield groups
+
+    def _add_to_the_busiest(
+        self, groups: Groups, stages: Sequence[int], left: list[WorkerSpec], cuts: Sequence[int], needs: Sequence[float]
+    ) -> None:
+        """Gives each worker that is `left`, in the order of memory, to the busiest of the `stages` that it fits."""
+        by_need = sorted(stages, key=needs.__getitem__)
         work = [self._costs.chunk(*ends).seconds for ends in pairwise(cuts)]
         speeds = [sum(worker.speed for worker in group) for group in groups]
 
@@ -126,10 +149,9 @@ class UnequalGuesses:
                 groups[stage].append(worker)
                 speeds[stage] += worker.speed
                 heapreplace(possible, urgency(stage))
-        yield groups
 
     def _reseat(self, groups: Groups, cuts: Sequence[int], needs: Sequence[float], reuse: Reuse) -> Groups:
-        """Lets the workers change places so that they can keep the state that they hold.
+        """Lets the workers of a site change places so that they can keep the state that they hold.
 
         The stage that needs the most chooses first. Whichever workers it takes, enough remain for the later ones.
         """
@@ -142,10 +164,24 @@ class UnequalGuesses:
             reusable = {held: reuse(held, chunks[stage]) for held in holdings}
             able = [worker for worker in stage_of if worker.memory >= needs[stage]]
             able.sort(key=lambda w: (-reusable[w.layer_states], bool(w.layer_states), stage_of[w] != stage))
-            seated[stage] = able[: len(groups[stage])]
+            seats = Counter(worker.site for worker in groups[stage])
+            seated[stage] = [w for site, count in seats.items() for w in [w for w in able if w.site == site][:count]]
             for worker in seated[stage]:
                 del stage_of[worker]
         return seated
+
+
+def _teams(sites: Sequence[Sequence[WorkerSpec]]) -> Iterator[Groups]:
+    """The workers of a chain, in the order of its stretches.
+
+    The smallest may make the pipeline too deep, so some chains lack them. Or they may fit only its last stages. So the
+    pipeline can also turn round in the last site, and go back through the others on their small workers.
+    """
+    for team in teams_by_memory([*chain(*sites)]):
+        floor = min(worker.memory for worker in team)
+        large = [[worker for worker in site if worker.memory >= floor] for site in sites]
+        small = [[worker for worker in site if worker.memory < floor] for site in sites]
+        yield [*large[:-1], [*sites[-1]], *small[-2::-1]] if len(sites) > 1 else large
 
 
 def teams_by_memory(workers: Sequence[WorkerSpec]) -> Iterator[list[WorkerSpec]]:

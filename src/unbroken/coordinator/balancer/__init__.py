@@ -1,7 +1,8 @@
-"""Load balancing. From the times in the workers' votes, `Balancer` adjusts three things.
+"""Load balancing. From the times in the workers' votes, `Balancer` adjusts four things.
 
 - The layers' profiled times: all after the first steps (calibration.py), and any that proves wrong (layer_drift.py).
 - Each worker's quota of micro-batches, after any step, by its estimated speed (speeds.py). This needs no quiesce.
+- The price of the links between sites (site_links.py).
 - The layout, once a better one would have paid for the change (challenger.py). The search is in plan/planner.py.
   The new layout stays unless it measures slower (layout_trial.py).
 """
@@ -22,11 +23,12 @@ from unbroken.coordinator.balancer.challenger import Challenger
 from unbroken.coordinator.balancer.first_speeds import FirstSpeeds, machine
 from unbroken.coordinator.balancer.layer_drift import LayerDrift
 from unbroken.coordinator.balancer.layout_trial import LayoutTrial
+from unbroken.coordinator.balancer.site_links import SiteLinkMeter
 from unbroken.coordinator.balancer.speeds import JUMP, SAMPLE_SECONDS, Speeds
 from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.membership import Membership
-from unbroken.coordinator.witnesses import checks_all
-from unbroken.plan.candidate import WorkerSpec
+from unbroken.coordinator.witnesses import checks_all, racks_in
+from unbroken.plan.candidate import WorkerSpec, is_in_one_rack
 from unbroken.plan.cost_model import REMOTE_BYTES_PER_SECOND
 from unbroken.plan.costs import Costs
 from unbroken.plan.layout import Layout, Quotas, balance_quotas
@@ -66,7 +68,7 @@ class Balancer:
         """Whether a repair has left a group on one machine, and the members alone can change that."""
         self._config, self._membership = config, membership
         self._costs, self._calibration = Costs(config.profile), Calibration(config.profile)
-        self._drift, self._link = LayerDrift(), REMOTE_BYTES_PER_SECOND
+        self._drift, self._link, self._site_meter = LayerDrift(), REMOTE_BYTES_PER_SECOND, SiteLinkMeter()
         self._recent_seconds: deque[float] = deque(maxlen=_RECENT_STEPS)
         self._plan_is_stale, self._after_eviction, self._repairing = True, False, False
         self._is_futile = False
@@ -164,7 +166,15 @@ class Balancer:
             self._trial.forget_old_speeds()
         mean_running = statistics.fmean(running, weights=[*map(self.speeds.of, votes)])
         self._plan_is_stale |= self._trial.observe(mean_running, self._membership.now) or shifted
+        self._measure_sites(self.layout, votes)
         self._credit_challenger(self.layout)
+
+    def _measure_sites(self, layout: Layout, votes: Mapping[str, m.Vote]) -> None:
+        sites = {worker: self._site_of(worker) for worker in votes}
+        is_spread = len(set(sites.values())) > 1
+        crossings = self.planner.crossings(layout, [*map(self._candidate, layout.workers)]) if is_spread else {}
+        if self._site_meter.observe(layout, votes, sites, crossings, self._trial.step_seconds, self._membership.now):
+            self._plan_anew()
 
     def _credit_challenger(self, layout: Layout) -> None:
         if challenger := self._challenger:
@@ -183,7 +193,7 @@ class Balancer:
         running = max(vote.busy - vote.queued for vote in votes.values())
         if not self._calibration.done:
             if profile := self._calibration.observe(times, running, local):
-                self._link = REMOTE_BYTES_PER_SECOND if local else measured_link(profile, layout, votes)
+                self._link = REMOTE_BYTES_PER_SECOND if local else measured_link(profile, layout, votes, self._site_of)
                 self._plan_with(profile)
         elif factors := self._drift.observe(self.profile, times, running):
             layers = tuple(layer.scaled(factors.get(index, 1.0)) for index, layer in enumerate(self.profile.layers))
@@ -191,8 +201,12 @@ class Balancer:
 
     def _plan_with(self, profile: JobProfile) -> None:
         """Takes corrected layer times. The speeds were judged by the wrong ones, so they are measured anew."""
-        self.profile, self.planner = profile, Planner(profile, self._config.layout_config, self._link)
-        self.speeds = Speeds(profile, self._config.deadline, self._first_speeds.of)
+        self.profile, self.speeds = profile, Speeds(profile, self._config.deadline, self._first_speeds.of)
+        self._plan_anew()
+
+    def _plan_anew(self) -> None:
+        """After a measurement of the job or the network, which should last."""
+        self.planner = Planner(self.profile, self._config.layout_config, self._link, self._site_meter.links)
         self._plan_is_stale, self._searched_at, self._challenger = True, (), None
         self._foreseeable_seconds = _LAYER_TIMES_LAST_SECONDS
 
@@ -236,7 +250,7 @@ class Balancer:
         candidates = [self._candidate(*pair) for pair in held.items()]
         stages = self.planner.fewest_stages(candidates)
         config = msgspec.structs.replace(self._config.layout_config, max_stages=stages)
-        return Planner(self.profile, config, self._link).plan(candidates).layout
+        return Planner(self.profile, config, self._link, self._site_meter.links).plan(candidates).layout
 
     def plan_as_equals(self, held: Mapping[str, frozenset[str]]) -> Layout:
         """A plan that leaves out no worker for being slow, and as few as it can for being small."""
@@ -266,7 +280,7 @@ class Balancer:
         # A search among all layouts takes long in a large run, so usually the present layout is only adapted.
         if search := not (keep_shape or self._is_futile) and self._has_shifted(self.layout):
             self._searched_at = self._capacities(self.layout)
-        plan = self.planner.plan(self.planner.usable(candidates), self.layout, keep_shape=not search)
+        plan = self.planner.plan(self.planner.usable(candidates), self.layout, not search, fewest_spares=keep_shape)
         if len(set(map(m.machine_of, plan.layout.workers))) == 1 and checks_all(self._membership.live):
             self.proposal = self.layout if has_learners else None  # The second machine stays, however slow it is.
             return self.layout
@@ -329,8 +343,8 @@ class Balancer:
 
     def _confined(self, layout: Layout) -> tuple[int, int]:
         """How many groups are on one machine, and how many in one rack, where the layout has several."""
-        racks = {worker: self._membership.live[worker].peer.rack for worker in layout.workers}
-        in_one_rack = layout.groups_within_one(racks.__getitem__) if len(set(racks.values())) > 1 else 0
+        racks = racks_in(layout, self._membership.live)
+        in_one_rack = sum(is_in_one_rack([racks[worker] for worker in group]) for group in layout.dp_groups)
         return _on_one_host(layout), in_one_rack
 
     def _can_mix(self, members: Set[str], held: Mapping[str, frozenset[str]]) -> bool:
@@ -355,7 +369,11 @@ class Balancer:
 
     def _candidate(self, worker: str, layer_states: frozenset[str] = frozenset()) -> WorkerSpec:
         peer, speed = self._membership.live[worker].peer, self.speeds.of(worker)
-        return WorkerSpec(worker, peer.memory, layer_states, speed, machine(peer), m.machine_of(worker), peer.rack)
+        places = machine(peer), m.machine_of(worker), peer.rack, peer.site
+        return WorkerSpec(worker, peer.memory, layer_states, speed, *places)
+
+    def _site_of(self, worker: str) -> str:
+        return self._membership.live[worker].peer.site
 
 
 def _layer_seconds(vote: m.Vote, quota: int, local: bool) -> dict[int, float]:

@@ -3,7 +3,7 @@
 import math
 import statistics
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 import msgspec
 
@@ -20,7 +20,9 @@ _SLOWEST_LINK, _FASTEST_LINK = 10e6, 600e6
 """Bytes a second. Even on the best network, a byte costs a worker as much time as it does within a host."""
 
 
-def measured_link(profile: JobProfile, layout: Layout, votes: Mapping[str, Vote]) -> float:
+def measured_link(
+    profile: JobProfile, layout: Layout, votes: Mapping[str, Vote], site_of: Callable[[str], str]
+) -> float:
     """The rate at which a worker sends or receives, in bytes a second, from one step on several machines.
 
     Either the network takes processor time from the passes, or its bandwidth holds up the all-reduce. The last worker
@@ -31,7 +33,7 @@ def measured_link(profile: JobProfile, layout: Layout, votes: Mapping[str, Vote]
         passes, sums = traffic(profile, layout, stage)
         if passes + sums:
             processor += [votes[worker].preempted / (2 * (passes + sums)) for worker in dp_group]
-        if sums:
+        if sums and len(set(map(site_of, dp_group))) == 1:
             wire.append(min(votes[worker].all_reduce for worker in dp_group) / (2 * sums))
     if not any(processor + wire):
         return REMOTE_BYTES_PER_SECOND

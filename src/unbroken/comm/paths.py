@@ -1,0 +1,16 @@
+"""What Linux has measured of the network between the two ends of a TCP connection, at no cost to the connection."""
+
+import socket
+import struct
+
+from unbroken.comm.messages import Path
+
+_TCP_INFO = struct.Struct("=7xB112xQ20xI8xQ")
+"""Of `struct tcp_info`: the byte with tcpi_delivery_rate_app_limited, tcpi_bytes_acked, tcpi_min_rtt in microseconds,
+and tcpi_delivery_rate."""
+
+
+def path_of(line: socket.socket) -> Path:
+    info = line.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+    flags, sent, round_trip, rate = _TCP_INFO.unpack(info.ljust(_TCP_INFO.size, b"\0"))
+    return Path(sent, rate, round_trip / 1e6, was_full=not flags & 1)
