@@ -88,7 +88,7 @@ all_have_ended() {
 
 # Runs on each node. With the topology plugin, Slurm gives a node's address as its switches followed by its name.
 join='switches=${SLURM_TOPOLOGY_ADDR%"$SLURMD_NODENAME"}; switches=${switches%.}
-exec unbroken join --machine "$SLURMD_NODENAME" --rack "${switches##*.}" "$@"'
+exec unbroken join --machine "$SLURMD_NODENAME" --rack "${switches##*.}" --site "$SLURM_CLUSTER_NAME" "$@"'
 
 # One job step per node, since Slurm cannot restart a single task of a job step.
 keep_host() {

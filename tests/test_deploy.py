@@ -39,11 +39,12 @@ def _flags_of(pod: dict[str, Any], fields: dict[str, str]) -> Namespace:
     return command_line().parse_args([re.sub(r"\$\((\w+)\)", lambda m: env[m[1]], word) for word in container["args"]])
 
 
-def test_a_pod_is_told_its_node_and_zone_and_ends_with_the_run() -> None:
+def test_a_pod_is_told_its_node_zone_and_region_and_ends_with_the_run() -> None:
     hosts = yaml.safe_load((DEPLOY / "kubernetes/hosts.yaml").read_text())
     fields = {"spec.nodeName": "node-7.example", "metadata.labels['topology.kubernetes.io/zone']": "west-b"}
+    fields["metadata.labels['topology.kubernetes.io/region']"] = "west"
     flags = _flags_of(hosts["spec"]["template"]["spec"], fields)
-    assert (hosts["kind"], flags.machine, flags.rack) == ("Deployment", "node-7.example", "west-b")
+    assert (hosts["kind"], flags.machine, flags.rack, flags.site) == ("Deployment", "node-7.example", "west-b", "west")
     *_, job = yaml.safe_load_all((DEPLOY / "kubernetes/end.yaml").read_text())
     (wait,), (scale,) = (job["spec"]["template"]["spec"][kind] for kind in ("initContainers", "containers"))
     assert f"unbroken status {flags.dir} --json" in wait["command"][-1]
@@ -82,11 +83,11 @@ def batch_job(folder: Path, task: str, stop_timeout: str) -> tuple[int, list[str
 
 
 @pytest.mark.parametrize(("switches", "rack"), [("core.leaf-3.", "leaf-3"), ("leaf-3.", "leaf-3"), ("", "")])
-def test_slurm_tells_each_host_its_node_and_leaf_switch(switches: str, rack: str, tmp_path: Path) -> None:
-    task = f'shift 9; SLURMD_NODENAME=$node.lan SLURM_TOPOLOGY_ADDR={switches}$node.lan "$@"'
+def test_slurm_tells_each_host_its_node_leaf_switch_and_cluster(switches: str, rack: str, tmp_path: Path) -> None:
+    task = f'shift 9; SLURM_CLUSTER_NAME=east SLURMD_NODENAME=$node.lan SLURM_TOPOLOGY_ADDR={switches}$node.lan "$@"'
     assert batch_job(tmp_path, task, "1") == (0, ["a", "b"])
     flags = command_line().parse_args([*(tmp_path / "join-b.lan").read_text().splitlines(), "job.py"])
-    assert (flags.machine, flags.rack, flags.dir) == ("b.lan", rack, "run")
+    assert (flags.machine, flags.rack, flags.site, flags.dir) == ("b.lan", rack, "east", "run")
 
 
 @pytest.mark.parametrize("status", [2, 137, 143])

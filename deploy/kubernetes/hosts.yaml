@@ -45,13 +45,16 @@ spec:
             - --stages=4
             - --machine=$(NODE)
             - --rack=$(ZONE)
+            - --site=$(REGION)
             - --json
           env:
             - name: NODE
               valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
-            # Kubernetes copies this label from the node since 1.35. Without it, the hosts have no rack.
+            # Kubernetes copies these labels from the node since 1.35. Without them, the hosts have no rack or site.
             - name: ZONE
               valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
+            - name: REGION
+              valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/region']"}}
           envFrom:
             - secretRef: {name: unbroken}
           # The default of --memory is derived from this limit.

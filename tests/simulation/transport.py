@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterable, Mapping
 from typing import TYPE_CHECKING, TypeVar
 
 from tests.simulation.world import DEADLINE
+from unbroken.comm.messages import Path
 from unbroken.comm.transport import Abandoned, Key, Message
 from unbroken.numerics.tensors import Tensors
 
@@ -56,6 +57,9 @@ class Transport:
         self._heard |= dict.fromkeys(set(watched) - {peer.name for peer in self.peers}, self._worker.clock.now)
         self.peers = [self._workers[peer] for peer in watched]
         self.unreachable = tuple(peer for peer in self.unreachable if peer in watched)
+
+    def paths(self, sites: Mapping[str, str]) -> dict[str, Path]:
+        return {}
 
     def introduce(self, peer: str, address: str) -> None:
         self._addresses = {**self._addresses, peer: address}

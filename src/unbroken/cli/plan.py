@@ -81,10 +81,12 @@ def _pool(args: Namespace, hardware: "Hardware") -> tuple[list["WorkerSpec"], di
     workers, kinds = list[WorkerSpec](), {}
     for number, kind in enumerate(hardware.hosts, start=1):
         memory = int(kind.memory or _usual_memory(args, hardware, kind.workers))
+        where = "/".join(filter(None, (kind.site, kind.rack)))
         for host, _ in product(range(kind.count), range(kind.workers)):
             name, machine = f"{len(workers):05}", f"{number}.{host}"
-            workers.append(WorkerSpec(name, memory, frozenset(), hardware.speed_of(kind), machine, machine, kind.rack))
-            kinds[name] = (kind.name or f"kind {number}") + (f" in {kind.rack}" if kind.rack else "")
+            places = machine, machine, kind.rack, kind.site
+            workers.append(WorkerSpec(name, memory, frozenset(), hardware.speed_of(kind), *places))
+            kinds[name] = (kind.name or f"kind {number}") + (f" in {where}" if where else "")
     return workers, kinds
 
 

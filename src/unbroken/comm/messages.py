@@ -351,6 +351,8 @@ class Assign(_Message, frozen=True):
 
     Each has the generation as of which it is known to exist, or 0 if it has reported to this coordinator.
     """
+    sites: dict[str, str] = {}
+    """The `--site` of each worker that has one."""
 
 
 class Learner(msgspec.Struct, frozen=True):

@@ -604,6 +604,7 @@ class CommitProtocol:
             repair=repair,
             results=results,
             checks_all=checks_all,
+            sites={worker: report.peer.site for worker, report in reports.items() if report.peer.site},
             crowding=max(newcomers.values(), default=0),
             head_start=held is not None and self._allows_head_start(layout),
             absent=self.membership.absent(),

@@ -9,6 +9,7 @@ import msgspec
 from unbroken.errors import Refused
 from unbroken.numerics.data_order import DataOrder
 from unbroken.plan.cost_model import REMOTE_BYTES_PER_SECOND
+from unbroken.plan.sites import SiteLink
 from unbroken.preflight.profile import Cost, JobProfile, LayerProfile
 
 Count = Annotated[int, msgspec.Meta(gt=0)]
@@ -30,6 +31,7 @@ class HostDescription(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     flops: Amount | None = None
     speed: Amount | None = None
     rack: str = ""
+    site: str = ""
 
 
 class Hardware(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -42,6 +44,10 @@ class Hardware(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Multiplies the speed of every pass. For a job file without `flops`, 1 is this machine."""
     link: Amount = REMOTE_BYTES_PER_SECOND
     """The rate of sending or receiving tensors. Updates and hashes are assumed to be faster in proportion."""
+    site_link: Amount = SiteLink().rate
+    """The rate of the link between two sites in each direction, which all their hosts share."""
+    site_round_trip: Amount = SiteLink().round_trip
+    """In seconds."""
     copy: Amount = 800e6
     """The rate of copying the worker's share of a checkpoint in memory."""
     store: Amount = 100e6

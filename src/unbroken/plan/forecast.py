@@ -4,6 +4,7 @@ import math
 import statistics
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
+from itertools import combinations
 from typing import NamedTuple
 
 import msgspec
@@ -16,6 +17,7 @@ from unbroken.plan.costs import Costs, quiesce_seconds
 from unbroken.plan.description import Hardware
 from unbroken.plan.layout import Layout, LayoutConfig
 from unbroken.plan.planner import Planner
+from unbroken.plan.sites import SiteLink, SiteLinks
 from unbroken.preflight.profile import JobProfile
 
 _TRANSFER_RATE = 0.5
@@ -129,7 +131,11 @@ def _plan(profile: JobProfile, config: LayoutConfig, run: RunConditions) -> tupl
     typical = statistics.median_high(worker.speed for worker in run.workers)
     workers = [worker._replace(speed=worker.speed / typical) for worker in run.workers]
     layers = tuple(layer.scaled(time_scale / typical) for layer in profile.layers)
-    planner = Planner(msgspec.structs.replace(profile, layers=layers), config)
+    link = SiteLink(run.hardware.site_link / time_scale, run.hardware.site_round_trip * time_scale)
+    pairs = map(frozenset, combinations({worker.site for worker in workers}, 2))
+    planner = Planner(
+        msgspec.structs.replace(profile, layers=layers), config, sites=SiteLinks(dict.fromkeys(pairs, link))
+    )
     memories = [worker.memory for worker in workers]
     planner.check(max(memories))
     if not planner.usable(workers):

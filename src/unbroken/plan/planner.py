@@ -218,8 +218,9 @@ class Planner:
         self, workers: Sequence[WorkerSpec], previous: Layout | None, keep_shape: bool, fewest_spares: bool
     ) -> Plan:
         """The best layout that uses all these workers, except those that are too small, or that would do harm."""
-        largest, present = max(worker.memory for worker in workers), self._present(workers, previous)
-        is_acceptable = partial(self._is_acceptable, present, len(workers), fewest_spares)
+        largest = max(worker.memory for worker in workers)
+        present = None if fewest_spares else self._present(workers, previous)
+        is_acceptable = partial(self._is_acceptable, present, len(workers))
         # Sizes often differ by too little to matter. The best layout for equals then suits these workers just as well.
         if all(worker.memory == largest for worker in workers):
             same, costs_nothing = self._search(workers, previous, keep_shape).candidate, True
@@ -227,12 +228,11 @@ class Planner:
             for_equals = self._search([worker._replace(memory=largest) for worker in workers], previous, keep_shape)
             same = self._as_candidate(self._to_plan(for_equals.candidate).layout, workers)
             costs_nothing = self._objective(workers, previous)(same) <= for_equals.score
-        if costs_nothing and is_acceptable(same, _TOLERATED_SHARE, _TOLERATED_SECONDS):
+        if costs_nothing and is_acceptable(same, among_equals=True):
             return self._to_plan(same)
         options = self._unequal_options(workers, previous, keep_shape)
         if present:
-            tolerance = (_TOLERATED_SHARE, _TOLERATED_SECONDS) if costs_nothing else (0.0, 0.0)
-            options = [option for option in options if is_acceptable(option.candidate, *tolerance)]
+            options = [option for option in options if is_acceptable(option.candidate, costs_nothing)]
             if not (options and costs_nothing):
                 options.append(_Option(self._objective(present.workers, previous)(present), present))
         return self._to_plan(min(options, key=partial(self._rank, fewest_spares=fewest_spares)).candidate)
@@ -248,32 +248,27 @@ class Planner:
         return present if present and self._step_seconds(present) < math.inf else None
 
     def _is_acceptable(
-        self,
-        present: CandidateLayout | None,
-        workers: int,
-        fewest_spares: bool,
-        candidate: CandidateLayout,
-        share: float,
-        seconds: float,
+        self, present: CandidateLayout | None, workers: int, candidate: CandidateLayout, among_equals: bool
     ) -> bool:
-        """A newcomer must make the run neither less safe nor slower, by more than this `share` and these `seconds`.
+        """A newcomer must make the run neither less safe nor slower. If its size is no issue, it has the benefit of
+        the doubt, and may cost some speed if it is a layer's second holder.
 
-        A second holder, machine or rack is worth any speed, and a link between sites has to be tried to be measured.
+        A second machine or rack is worth any speed, and a link between sites has to be tried to be measured.
         """
         if present is None:
             return True
         before, after = present.exposure, candidate.exposure
         if workers == present.world_size:  # With no newcomer, speed may be worth more layers where some are at risk.
             return all(old or not new for old, new in zip(before, after, strict=True))
-        if fewest_spares and candidate.world_size > present.world_size:
-            return True
         if after.exceeds(before):
             return False
-        gains_a_machine = _machines(present) == 1 < _machines(candidate)
-        gains_a_site = candidate.spans_sites and not self._sites.are_measured(candidate.workers)
-        limit = self._step_seconds(present)
-        limit += max(share * limit, seconds)
-        return after != before or gains_a_machine or gains_a_site or self._step_seconds(candidate) <= limit
+        gains_a_machine = among_equals and _machines(present) == 1 < _machines(candidate)
+        tries_a_link = _sites(candidate) > _sites(present) and not self._sites.are_measured(candidate.workers)
+        if gains_a_machine or tries_a_link or after.in_one_rack < before.in_one_rack:
+            return True
+        seconds = self._step_seconds(present)
+        share = SINGLE_REPLICA_PENALTY if after.on_one_worker < before.on_one_worker else _TOLERATED_SHARE
+        return self._step_seconds(candidate) <= seconds + among_equals * max(share * seconds, _TOLERATED_SECONDS)
 
     def _rank(self, option: _Option, fewest_spares: bool = False) -> tuple[float, ...]:
         """No gain from a small worker is worth the run's replicas, or the schedule that the user has asked for."""
@@ -392,6 +387,10 @@ def _in_two_racks(guess: CandidateLayout, objective: Objective) -> CandidateLayo
 
 def _machines(candidate: CandidateLayout) -> int:
     return len({worker.host_name for worker in candidate.workers})
+
+
+def _sites(candidate: CandidateLayout) -> set[str]:
+    return {site for dp_group in candidate.dp_groups for site in dp_group.sites}
 
 
 def _replicas(plan: Plan) -> int:

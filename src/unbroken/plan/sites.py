@@ -149,7 +149,7 @@ def equal_sizes(workers: int, groups: int) -> tuple[int, ...]:
 
 def seats_in_turn(sites: Sequence[int], sizes: Sequence[int]) -> list[list[int]]:
     """By site and stage, how many workers go there if the sites, with so many workers each, fill the stages in turn."""
-    seats, free = [], list(sizes)
+    seats, free = list[list[int]](), list(sizes)
     for left in sites:
         seats.append([])
         for stage, room in enumerate(free):
