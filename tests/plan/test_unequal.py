@@ -3,16 +3,18 @@
 import random
 from typing import get_args
 
+import msgspec
 import pytest
 
 from tests.plan.every_pipeline import some_pipeline_fits
+from tests.plan.modelled_run import gpt
 from tests.plan.test_deep_models import lumpy_profile
 from tests.plan.test_plans import MIB, any_profile
 from unbroken.errors import Refused
 from unbroken.numerics.data_order import DataOrder
 from unbroken.plan.candidate import WorkerSpec
 from unbroken.plan.costs import Costs
-from unbroken.plan.layout import Layout, LayoutConfig
+from unbroken.plan.layout import Chunk, Layout, LayoutConfig
 from unbroken.plan.planner import Planner
 from unbroken.plan.schedule import Schedule
 from unbroken.preflight.profile import Cost, JobProfile, LayerProfile
@@ -129,6 +131,52 @@ def test_a_smaller_newcomer_leaves_no_more_layers_on_one_worker(seed: int) -> No
             as_large = [worker._replace(memory=present[0].memory) for worker in present]
             costs_nothing = seconds == planner.predict(layout, as_large)  # Then it is planned for like an equal.
             assert costs_nothing or seconds <= planner.predict(before, present)
+
+
+@pytest.mark.parametrize("seed", range(25))
+def test_an_equal_newcomer_makes_the_run_neither_slower_nor_less_safe(seed: int) -> None:
+    draw = random.Random(seed)
+    profile = gpt(draw.choice([8, 12, 24]), 256, 512, draw.choice([4, 16, 96]), (0.1, 0.2, 0.05))
+    whole = Costs(profile).worker_memory([(0, len(profile.layers), 1)]) - profile.footprint
+    planner = Planner(profile, LayoutConfig(draw.randint(1, 3)))
+    workers, layout = pool([profile.footprint + int(whole * draw.uniform(0.4, 1.2))] * 12), None
+    for count in range(1, len(workers) + 1):
+        present = holding(profile, layout, workers[:count]) if layout else workers[:count]
+        if planner.usable(present):
+            before, (layout, seconds) = layout, planner.plan(present, layout, keep_shape=draw.random() < 0.3)
+            if before and len(before.workers) > 1:
+                assert lone_layers(layout) <= lone_layers(before)
+                gains_a_holder = lone_layers(layout) < lone_layers(before)
+                assert seconds <= (1.25 if gains_a_holder else 1.03) * planner.predict(before, present)
+
+
+def test_a_worker_in_a_group_that_is_not_the_slowest_needs_no_more_micro_batches_in_flight() -> None:
+    """The first stage had no room for more, so such a newcomer once halved all the limits."""
+    block = msgspec.structs.replace(BLOCK, activations=100 * MIB)
+    profile = msgspec.structs.replace(BLOCKS, layers=(block,) * 6, order=DataOrder(1000, 48, 1, 0, False))
+    planner, workers = Planner(profile, LayoutConfig()), pool([int(Costs(profile).worker_memory([(0, 2, 3)])) + 1] * 7)
+    chunks = tuple(Chunk(2 * stage, 2 * stage + 2, stage, 1) for stage in range(3))
+    six = Layout(chunks, (("w0", "w1"), ("w2", "w3"), ("w4", "w5")), (), "1f1b")
+    seven = msgspec.structs.replace(six, dp_groups=(*six.dp_groups[:2], ("w4", "w5", "w6")))
+    assert planner.predict(seven, workers) < 1.03 * planner.predict(six, workers)
+
+
+def test_nine_hosts_give_each_of_three_stages_three_holders() -> None:
+    profile = gpt(8, 64, 4, 32, (0.01, 0.02, 0.0))
+    layout = Planner(profile, LayoutConfig(3, 3)).plan(pool([1 << 40] * 9)).layout
+    assert [*map(len, layout.dp_groups)] == [3, 3, 3]
+
+
+def test_a_large_pool_has_its_small_workers_at_the_end_of_the_pipeline_and_few_spares() -> None:
+    block = LayerProfile("Block", Cost(144 * MIB, 48 * MIB, 96 * MIB), 60 * MIB, 2 * MIB, 0.15, 0.3, 0.1)
+    profile = JobProfile((block,) * 80, (), DataOrder(10**6, 2048, 1, 0, False), 10, None, {}, 350 * MIB)
+    draw = random.Random(0)
+    workers = pool([int(draw.uniform(1, 12) * (1 << 30)) for _ in range(1000)])
+    layout = Planner(profile, LayoutConfig()).plan(workers).layout
+    assert_fits(profile, layout, workers)
+    memories = {worker.id: worker.memory for worker in workers}
+    assert len(layout.workers) > 950 and min(map(len, layout.dp_groups)) >= 6
+    assert min(map(memories.get, layout.dp_groups[0])) > 3 * min(map(memories.get, layout.dp_groups[-1]))
 
 
 def test_sizes_that_differ_too_little_to_matter_get_the_layout_of_equals() -> None:

@@ -1,4 +1,4 @@
-"""Runs on hosts of unequal memory and speed, some of them in racks, and checks what the planner does with them."""
+"""Runs on hosts of unequal memory and speed, some in racks and sites, and checks what the planner does with them."""
 
 import random
 from dataclasses import replace
@@ -19,6 +19,8 @@ if TYPE_CHECKING:
     from tests.simulation.coordinator import Leader
 
 POOLS = range(60 * 10**9, 61 * 10**9)
+SITES = range(POOLS.start + 5 * 10**8, POOLS.stop)
+"""These pools are larger, and have two or three sites, whose links the hosts find fast or slow."""
 _KINDS = (
     *("kill_host", "kill_worker", "kill_stage", "kill_in_pass", "freeze_host", "cut_host", "leave", "join"),
     *("kill_coordinator", "slow_worker", "kill_learner", "power_loss"),
@@ -36,15 +38,17 @@ def pool_scenario(seed: int) -> Scenario:
     shape = Shape(draw.choice((6, 8, 12)), draw.random() < 0.3, draw.choice((3, 6)))
     config = LayoutConfig(draw.choice((1, 1, 2, 3)), draw.choice((None, None, 4)), "auto")
     racks = draw.choice((("",), ("a", "b"), ("a", "a", "b", "c")))
+    sites = draw.choice(("AB", "AAAB", "ABC")) if seed in SITES else ""
 
     def any_host() -> HostKind:
         memory = room_for(shape, draw.choice((1, 2, 3, 3, 4, 5, shape.layers))) + (draw.choice((0, 2, 4)) << 20)
-        return HostKind(memory, draw.choice((1.0, 1.0, 0.6, 1.5)), draw.choice(racks))
+        return HostKind(memory, draw.choice((1.0, 1.0, 0.6, 1.5)), draw.choice(racks), sites and draw.choice(sites))
 
     pool = [any_host()]
     while not some_pipeline_fits(shape.profile(1), config, [host.memory for host in pool]):
         pool = [*pool[-5:], any_host()]
     pool += [any_host() for _ in range(draw.choice((0, 1, 2, 3)))]
+    pool += [any_host() for _ in range(draw.choice((0, 2, 4)) if sites else 0)]
     work = shape.micro_batches * sum(layer.seconds for layer in shape.profile(1).layers)
     scenario = Scenario(
         hosts=(1,) * len(pool),
@@ -96,4 +100,7 @@ class PoolChecks(Checks):
         self._paths["layout with a stage too large for some worker"] += max(needs) > min(
             map(self._memory_of, layout.workers)
         )
+        sites = [{self._run.workers[worker].kind.site for worker in group} for group in layout.dp_groups]
+        self._paths["layout with a stage in each of two sites"] += max(map(len, sites)) == 1 < len(set().union(*sites))
+        self._paths["layout with a stage that spans sites"] += max(map(len, sites)) > 1
         self._paths["layout with a spare"] += len(layout.workers) < len(leader.machine.membership.live)

@@ -146,6 +146,7 @@ class HostKind:
     """Of each worker, in bytes."""
     speed: float = 1.0
     rack: str = ""
+    site: str = ""
 
 
 @dataclass(frozen=True)

@@ -5,7 +5,7 @@ from collections import Counter
 import pytest
 
 from tests.simulation.arithmetic import Shape
-from tests.simulation.pools import POOLS
+from tests.simulation.pools import POOLS, SITES
 from tests.simulation.run import simulate
 from tests.simulation.scenario import HostKind, costs_of
 from tests.simulation.script import JITTERS, Script, scenario
@@ -22,6 +22,15 @@ def test_the_invariants_hold_in_a_sample_of_pools() -> None:
         assert not result.check, str(result)
         paths += result.paths
     required = ("paused", "restored", "repair", "layout with a spare", "layout with a stage too large for some worker")
+    assert [path for path in required if not paths[path]] == []
+
+
+def test_the_invariants_hold_in_a_sample_of_pools_with_sites() -> None:
+    paths = Counter[str]()
+    for result in map(simulate, SITES[:20]):
+        assert not result.check, str(result)
+        paths += result.paths
+    required = ("repair", "layout with a stage in each of two sites", "layout with a stage that spans sites")
     assert [path for path in required if not paths[path]] == []
 
 

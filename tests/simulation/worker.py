@@ -38,7 +38,7 @@ class Worker(Process):
         super().__init__(run.world, name, host)
         self.run = run
         self.kind = run.scenario.kind_of(host)
-        peer = m.Peer(name, host, 0, name, self.kind.memory, rack=self.kind.rack)
+        peer = m.Peer(name, host, 0, name, self.kind.memory, rack=self.kind.rack, site=self.kind.site)
         self.protocol = WorkerProtocol(peer, takes_head_starts=True)
         self.line: Leader | None = None
         self.tell_host_of_death: Callable[[], None] = lambda: None
