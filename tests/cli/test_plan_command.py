@@ -111,6 +111,40 @@ def test_a_pool_is_shown_with_the_hosts_of_each_stage(tmp_path: Path) -> None:
     assert "spares     4 of tiny in b\n" in unbroken("plan", pool).output
 
 
+def test_each_stage_of_a_pool_with_two_sites_is_in_one(tmp_path: Path) -> None:
+    hosts = (f"[[hardware.hosts]]\nname='any'\ncount=32\nsite='{site}'\n" for site in ("east", "west"))
+    text = DESCRIPTION.read_text() + "".join(hosts)
+    (pool := tmp_path / "pool.toml").write_text(text)
+    plan = json.loads(unbroken("plan", pool, "--json").output)
+    assert {(*stage["hosts"],) for stage in plan["stages"]} == {("any in east",), ("any in west",)}
+    pool.write_text(re.sub("site_link = .*", "site_link = 1e6", text))
+    assert [*json.loads(unbroken("plan", pool, "--json").output)["spares"].values()] == [32]
+
+
+_RAGGED_JOB = """
+import torch, unbroken
+from torch.nn.utils.rnn import pad_sequence
+
+def job():
+    return unbroken.Job(
+        layers=[lambda: torch.nn.Embedding(9, 1)],
+        dataset=[(torch.ones(length, dtype=torch.long), torch.ones(length, 1)) for length in (2, 2, 8, 8)],
+        collate=lambda examples: [pad_sequence(column, batch_first=True) for column in zip(*examples)],
+        loss=lambda output, target: ((output * target).sum(), int(target.sum())),
+        optimizer=lambda named: torch.optim.SGD([p for _, p in named]),
+        global_batch=4,
+        micro_batch=4,
+        steps=1,
+        shuffle=False,
+    )
+"""
+
+
+def test_padding_is_reported_with_what_half_the_micro_batch_would_leave(tmp_path: Path) -> None:
+    (job := tmp_path / "job.py").write_text(_RAGGED_JOB)
+    assert "padding    38% of each micro-batch, or 0% with half the micro_batch" in unbroken("plan", job).output
+
+
 def test_faults_and_checkpoints_cost_goodput() -> None:
     def goodput(*flags: object) -> float:
         return json.loads(unbroken("plan", DESCRIPTION, "--workers", 64, "--json", *flags).output)["goodput"]

@@ -410,6 +410,17 @@ def test_a_two_way_layout_keeps_its_shape_while_two_workers_are_away() -> None:
             assert layout.bidirectional and layout.cuts == first.cuts
 
 
+@pytest.mark.parametrize("embedding", [0.5, 1, 2, 4, 8])
+@pytest.mark.parametrize("head", [0.9, 1, 1.15])
+def test_noise_in_the_profile_does_not_split_a_large_tied_weight(embedding: float, head: float) -> None:
+    """The first guess at a V was so uneven that the search often passed it over, for a layout a sixth slower."""
+    profile = _with_a_large_tied_head()
+    first, *blocks, last = profile.layers
+    profile = msgspec.structs.replace(profile, layers=(first.scaled(embedding), *blocks, last.scaled(head)))
+    layout = Planner(profile, LayoutConfig(3, 3)).plan([WorkerSpec(str(n), 1 << 40) for n in range(6)]).layout
+    assert layout.holders(profile.ties[0].layers) == layout.dp_groups[0]
+
+
 def test_on_one_machine_large_activations_rule_out_a_two_way_layout() -> None:
     planner = Planner(_with_a_large_tied_head(activation_bytes=4 * MIB), LayoutConfig(4))
     assert not planner.plan([WorkerSpec(str(n), 1 << 40) for n in range(12)]).layout.bidirectional

@@ -59,7 +59,7 @@ class Transport:
         self.unreachable = tuple(peer for peer in self.unreachable if peer in watched)
 
     def paths(self, sites: Mapping[str, str]) -> dict[str, Path]:
-        """Messages take no time even between sites. But the seed's link claims a rate, which the planner then prices."""
+        """Messages take no time even between sites. But each seed claims a rate, which the planner then prices."""
         rate = (10**3, 10**6, 10**9)[self._worker.run.world.seed % 3]
         return dict.fromkeys(sites.values(), Path(rate, rate, 0.04, was_full=True))
 

@@ -15,12 +15,14 @@ from unbroken.cli.parser import AddCommand, at_least, duration, local_path
 from unbroken.comm.settings import Settings
 from unbroken.errors import Refused
 from unbroken.plan.layout import LayoutConfig
-from unbroken.preflight.profile import JobProfile
+from unbroken.preflight.profile import JobProfile, Padding
 
 if TYPE_CHECKING:
     from unbroken.plan.candidate import WorkerSpec
     from unbroken.plan.description import Hardware
     from unbroken.plan.forecast import Forecast
+
+_NOTABLE_PADDING = 0.02
 
 
 def register(add_command: AddCommand) -> None:
@@ -114,11 +116,19 @@ def _table(plan: "Forecast") -> Iterator[str]:
         yield f"{index:5}  {stage.workers:7}  {sizes}  {format_layers(stage.layers)}{where}"
     if plan.spares:
         yield f"spares     {_kinds(plan.spares)}"
+    if plan.padding.share >= _NOTABLE_PADDING:
+        yield f"padding    {plan.padding.share:.0%} of each micro-batch{_less_padding(plan.padding)}"
     yield f"step time  {_time(plan.step)}, against an ideal of {_time(plan.ideal_step)}"
     faults = f"{_time(plan.crash)} per crash, at most {_time(plan.stall)} per stall"
     yield f"time lost  {faults}, {_time(plan.join)} per join, {_time(plan.checkpoint)} per checkpoint"
     yield f"goodput    {plan.goodput:.1%} of the ideal, {plan.examples_per_second:,.1f} examples/s"
     yield f"run time   {_time(plan.run)}"
+
+
+def _less_padding(padding: Padding) -> str:
+    if padding.share - padding.if_halved < _NOTABLE_PADDING:
+        return ""
+    return f", or {padding.if_halved:.0%} with half the micro_batch, which gives other bits"
 
 
 def _kinds(counts: Mapping[str, int]) -> str:

@@ -175,12 +175,14 @@ class CostModel:
                 transfer = 2 * (self._profile.layers[start - 1].output + _MESSAGE_OVERHEAD_BYTES) / self._rate
                 chunk_seconds[chunk] += transfer
                 chunk_seconds[chunk - 1] += transfer
-        for tie in self._profile.ties if candidate.chunks_per_stage > 1 else ():
-            # A stage has one copy of a tied weight, however many of its chunks have been charged for it above.
+        for tie in self._profile.ties:
+            # Each of its chunks has been charged for a tied weight above. But a stage has one copy, which it
+            # all-reduces with the workers of all the stages that have one.
             chunks = {bisect(candidate.cuts, layer) - 1 for layer in tie.layers}
-            for stage, count in Counter(candidate.chunk_stages[chunk] for chunk in chunks).items():
-                _, sums, bulk = held_bytes(tie.cost)
-                per_step[stage] -= (count - 1) * self._reduce_and_update_seconds(sums, bulk, dp_groups[stage].size)
+            uses, (_, sums, bulk) = Counter(candidate.chunk_stages[chunk] for chunk in chunks), held_bytes(tie.cost)
+            shared = self._reduce_and_update_seconds(sums, bulk, sum(dp_groups[stage].size for stage in uses))
+            for stage, count in uses.items():
+                per_step[stage] += shared - count * self._reduce_and_update_seconds(sums, bulk, dp_groups[stage].size)
         for stage, seconds in zip(candidate.chunk_stages, chunk_seconds, strict=True):
             per_micro_batch[stage] += seconds
         loads = [per_micro_batch[s] * g.makespan + per_step[s] / g.slowest_speed for s, g in enumerate(dp_groups)]

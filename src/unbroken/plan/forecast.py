@@ -18,7 +18,7 @@ from unbroken.plan.description import Hardware
 from unbroken.plan.layout import Layout, LayoutConfig
 from unbroken.plan.planner import Planner
 from unbroken.plan.sites import SiteLink, SiteLinks
-from unbroken.preflight.profile import JobProfile
+from unbroken.preflight.profile import JobProfile, Padding
 
 _TRANSFER_RATE = 0.5
 """The rate of a state transfer, as a multiple of `Hardware.link`."""
@@ -73,6 +73,7 @@ class Forecast(msgspec.Struct, frozen=True, rename={"checkpoint": "save"}):
     run: float
     spares: dict[str, int]
     """As `StageForecast.hosts`, for the workers without a place."""
+    padding: Padding
 
 
 def forecast(profile: JobProfile, config: LayoutConfig, run: RunConditions) -> Forecast:
@@ -121,6 +122,7 @@ def forecast(profile: JobProfile, config: LayoutConfig, run: RunConditions) -> F
         examples_per_second=profile.order.global_batch / mean_step,
         run=profile.steps * mean_step,
         spares=_count_kinds(sorted(memory_of.keys() - set(layout.workers)), run.kinds),
+        padding=profile.padding,
     )
 
 

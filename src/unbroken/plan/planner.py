@@ -40,6 +40,8 @@ _COLD_STEP = 0.5
 """The first step of a new layout takes this share longer, since it touches new memory."""
 _FINALISTS = 3
 """Local search starts from this many of the best guesses."""
+_MOST_GAINED = 1.35
+"""Local search seldom improves a guess by more than this factor."""
 
 
 class Plan(NamedTuple):
@@ -348,7 +350,7 @@ class Planner:
             requested = filter(cost_model.is_bidirectional, guesses) if self._traits.bidirectional else ()
             if feasible := [candidate for candidate in requested if objective(candidate) < math.inf]:
                 finalists, guesses = list(filter(cost_model.is_bidirectional, finalists)), feasible
-            finalists += guesses[:_FINALISTS]
+            finalists += _finalists(guesses, objective)
         return self._improve(finalists, objective)
 
     def _improve(self, finalists: Sequence[CandidateLayout], objective: Objective) -> _Option:
@@ -376,6 +378,23 @@ class Planner:
 
     def _cost_model(self, workers: Sequence[WorkerSpec]) -> CostModel:
         return self._cost_models[count_hosts(workers) == 1]
+
+
+def _finalists(guesses: Sequence[CandidateLayout], objective: Objective) -> list[CandidateLayout]:
+    """The best of these sorted guesses. In a small run, also the best of each other shape that could still win.
+
+    With a few large layers, a first guess says little about its shape: local search may take a quarter off its time.
+    """
+    distinct = [*{_identity(guess): guess for guess in guesses}.values()]
+    by_shape: dict[tuple[int, int], CandidateLayout] = {}
+    for guess in distinct[_FINALISTS:] if guesses and guesses[0].world_size <= MANY_HOSTS else ():
+        if objective(guess) < _MOST_GAINED * objective(guesses[0]):
+            by_shape.setdefault((len(guess.dp_groups), guess.chunks_per_stage), guess)
+    return [*distinct[:_FINALISTS], *by_shape.values()]
+
+
+def _identity(candidate: CandidateLayout) -> tuple[object, ...]:
+    return candidate.cuts, *(tuple(worker.id for worker in dp_group.workers) for dp_group in candidate.dp_groups)
 
 
 def _in_two_racks(guess: CandidateLayout, objective: Objective) -> CandidateLayout:

@@ -16,6 +16,13 @@ class CallTimes(msgspec.Struct, frozen=True, array_like=True):
     longest: float
 
 
+class Padding(msgspec.Struct, frozen=True):
+    """The share of a micro-batch that is padding: as it is, and if `micro_batch` were halved."""
+
+    share: float = 0.0
+    if_halved: float = 0.0
+
+
 class Cost(msgspec.Struct, frozen=True):
     """The bytes that a worker needs to hold one layer state."""
 
@@ -90,6 +97,8 @@ class JobProfile(msgspec.Struct, frozen=True):
     skips_nonfinite: bool = False
     step_readers: tuple[int, ...] = ()
     """The layers whose passes call `current_step()`. The first and the last include the load and the loss."""
+    padding: Padding = Padding()
+    """Only `unbroken plan` measures it."""
 
     def layer_states(self, layers: tuple[int, ...] | None = None) -> list[str]:
         """The names of the layer states that these layers need (default: all): one per layer and one per tied weight.
