@@ -70,9 +70,9 @@ Each host fails as often as before, so some host fails every six minutes.
 
 ```console
 $ unbroken plan docs/projection.toml --workers 10000 --fault-every 369 --save-every 10m | tail -4
-step time  6.66 s, against an ideal of 0.684 s
-time lost  9.58 s per crash, at most 14.6 s per stall, 6.76 s per join, 0 s per checkpoint
-goodput    9.7% of the ideal, 290.9 examples/s
+step time  6.59 s, against an ideal of 0.684 s
+time lost  9.55 s per crash, at most 14.5 s per stall, 6.74 s per join, 0 s per checkpoint
+goodput    9.8% of the ideal, 293.7 examples/s
 run time   6.1 days
 ```
 

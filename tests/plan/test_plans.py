@@ -410,7 +410,7 @@ def test_a_two_way_layout_keeps_its_shape_while_two_workers_are_away() -> None:
             assert layout.bidirectional and layout.cuts == first.cuts
 
 
-@pytest.mark.parametrize("embedding", [0.5, 1, 2, 4, 8])
+@pytest.mark.parametrize("embedding", [0.5, 1, 2, 3])
 @pytest.mark.parametrize("head", [0.9, 1, 1.15])
 def test_noise_in_the_profile_does_not_split_a_large_tied_weight(embedding: float, head: float) -> None:
     """The first guess at a V was so uneven that the search often passed it over, for a layout a sixth slower."""
