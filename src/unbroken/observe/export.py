@@ -50,7 +50,7 @@ _ANCESTOR_SECONDS = 5.0  # The deadline for the store of a fork's ancestor.
 
 
 class Form:
-    """What an export holds. This one is for `nn.Sequential(*layers)`."""
+    """What an export holds. This one is for the job's `model`, or for `nn.Sequential(*layers)`."""
 
     def begin(self, manifest: Manifest) -> None:
         """Called before anything else, and again if the export turns to another checkpoint."""
@@ -86,6 +86,32 @@ def export(
     accept_doubt: bool = False,
 ) -> int:
     """Returns the exported step. An earlier export in `out` is replaced only after all weights were read."""
+
+    def write(store: Store, run: RunRecord, manifest: Manifest) -> None:
+        _write(store, run, manifest, Path(out), form or Form(), dtype)
+        if names := _flattened(manifest):
+            warn(
+                f"The extra state {', '.join(names)} is not one tensor, so it is in {EXTRA_STATE}. Load the "
+                "export with `unbroken.exports.load_export(model, folder)`."
+            )
+        if not form and (names := _converted(manifest)):
+            warn(
+                f"Modules convert {', '.join(names[:3])} in their `state_dict`, so such weights are in "
+                f"{EXTRA_STATE}. Load the export with `unbroken.exports.load_export(model, folder)`."
+            )
+
+    return export_with(write, directory, out, warn, step, accept_doubt)
+
+
+def export_with(
+    write: Callable[[Store, RunRecord, Manifest], None],
+    directory: str,
+    out: str,
+    warn: Callable[[str], None],
+    step: int | None,
+    accept_doubt: bool,
+) -> int:
+    """Calls `write` with a checkpoint that can be trusted, and again if a live run deletes that. Returns its step."""
     store, run = open_run(directory)
     if "://" in out:
         raise Refused(f"OUT must be a folder on this machine, not {out}.")
@@ -101,17 +127,7 @@ def export(
     overtaken = 0
     while manifest := newest_checkpoint(store) if step is None else _at(store, step):
         try:
-            _write(store, run, manifest, Path(out), form or Form(), dtype)
-            if names := _flattened(manifest):
-                warn(
-                    f"The extra state {', '.join(names)} is not one tensor, so it is in {EXTRA_STATE}. Load the "
-                    "export with `unbroken.exports.load_export(model, folder)`."
-                )
-            if not form and (names := _converted(manifest)):
-                warn(
-                    f"Modules convert {', '.join(names[:3])} in their `state_dict`, so such weights are in "
-                    f"{EXTRA_STATE}. Load the export with `unbroken.exports.load_export(model, folder)`."
-                )
+            write(store, run, manifest)
             return manifest.step
         except Damaged:
             if is_kept(store, manifest.step):
@@ -161,7 +177,9 @@ def _write(store: Store, run: RunRecord, manifest: Manifest, out: Path, form: Fo
             small_files[EXTRA_STATE] |= {name: weights.pop(name) for name in apart & weights.keys()}
             drafts.add_weights(form.weights(weights))
             small_files[ADAPTERS] |= form.adapters(weights)
-            small_files[EXTRA_STATE] |= {name: t for name, t in tensors.items() if name.startswith(flattened)}
+            extra = {name: tensor for name, tensor in tensors.items() if name.startswith(flattened)}
+            extra |= {alias: extra[name].clone() for alias, name in manifest.aliases.items() if name in extra}
+            small_files[EXTRA_STATE] |= extra
             del tensors, weights
         files = drafts.finish_weights(even_if_empty=not small_files[ADAPTERS])
         files |= {name: drafts.save(tensors) for name, tensors in small_files.items() if tensors}

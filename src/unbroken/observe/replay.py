@@ -16,6 +16,7 @@ from unbroken.checkpoint.records.logs import Evidence, read_evidence
 from unbroken.checkpoint.records.run import RunRecord, read_bits
 from unbroken.checkpoint.records.texts import TextPin
 from unbroken.checkpoint.store import Store
+from unbroken.cutting.finding import with_layers
 from unbroken.errors import Damaged, Refused
 from unbroken.events import Saved, Stepped
 from unbroken.numerics.calls import open_job
@@ -111,13 +112,20 @@ def _load_model(
 def model_at(
     step: int, directory: str, store: Store, run: RunRecord, file: JobFile, preflight: PreflightResult, last: int = 0
 ) -> Model:
-    """The whole model, with the state of that checkpoint. With `last`, its job ends at that step."""
-    job = with_plan(open_job(file, older_run=preflight.older_run), preflight.optimizers)
+    """The whole model, with the state of that checkpoint."""
+    model = model_of_run(directory, run, file, preflight, last)
+    build_whole(model)
+    load_checkpoint(model, store, step)
+    return model
+
+
+def model_of_run(directory: str, run: RunRecord, file: JobFile, preflight: PreflightResult, last: int = 0) -> Model:
+    """It holds no layer yet. With `last`, its job ends at that step."""
+    job = with_layers(open_job(file, older_run=preflight.older_run), preflight.outline)
+    job = with_plan(job, preflight.optimizers)
     job = dataclasses.replace(job, steps=last or job.steps)
     model = empty_model(as_forked(job, for_run(preflight, run, directory)))
     model.sparse_dims = preflight.profile.sparse_dims
-    build_whole(model)
-    load_checkpoint(model, store, step)
     return model
 
 

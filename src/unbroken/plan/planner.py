@@ -343,7 +343,8 @@ class Planner:
         finalists = [adapted] if adapted and objective(adapted) < math.inf else []
         if not (finalists and keep_shape):
             guesses = [*self._guesses.all(workers, cost_model, objective, ranks_in(previous))]
-            if guesses and cost_model.lacks_memory(min(guesses, key=objective)):
+            best = min(guesses, key=objective, default=None)
+            if best and (cost_model.lacks_memory(best) or any(len(group.sites) > 1 for group in best.dp_groups)):
                 chains = self._chains(workers, self._guesses.depths(workers), objective.reusable_bytes, previous)
                 guesses += [guess for guess in chains if guess.world_size == len(workers)]
             guesses = sorted((_in_two_racks(guess, objective) for guess in guesses), key=objective)
