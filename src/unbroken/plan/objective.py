@@ -29,6 +29,8 @@ _TRANSFER_PENALTY = 0.02
 """For moving any state at all. It grows with the number of workers that move, as the time to quiesce does."""
 _DRIFT_PENALTY = 0.04
 """For moving state between hosts. Their speeds drift, so a layout that suits them a little better will not last."""
+_REGROWTH = 1.05
+"""If the run has grown this much, that is the reason to move state, and not drift. It may be back from a loss."""
 _REPAIR_PENALTY, _MIN_GROUP_PENALTY, _MAX_GROUP_PENALTY = 0.04, 0.005, 0.02
 """For each data-parallel group, divided among the workers that would repair a loss. So wide groups win ties."""
 _CHUNK_PENALTY = 0.02
@@ -58,7 +60,7 @@ class Objective:
         self.is_fresh_start = growth >= _FRESH_START
         is_worth_keeping = previous and not self.is_fresh_start and min(map(len, previous.dp_groups)) > 1
         self._shape = (len(previous.dp_groups), len(previous.chunks)) if previous and is_worth_keeping else None
-        self._drift_penalty = _DRIFT_PENALTY * (len({worker.host for worker in workers}) > 1)
+        self._drift_penalty = _DRIFT_PENALTY * (len({worker.host for worker in workers}) > 1 and growth < _REGROWTH)
         self.has_racks = len({worker.rack for worker in workers} - {None}) > 1
         self._payback_seconds = _PAYBACK_SECONDS_AFTER_A_LOSS if growth < 1 else math.inf
         self._profile, self._costs, self._cost_model = profile, costs, cost_model
