@@ -5,22 +5,21 @@ messages and heartbeats go through the `Transport`, and a received tensor is tak
 """
 
 from collections.abc import Sequence
-from contextlib import suppress
 
 import torch
 
 from unbroken.comm.all_reduce import AllReduce
-from unbroken.comm.transport import Abandoned, Key, Transport
-from unbroken.device.interface import default_device
+from unbroken.comm.transport import Key, Transport
 from unbroken.numerics.accumulator import Bucket
 from unbroken.numerics.tensors import Tensors
+from unbroken.plan.butterfly import Places
 
 
 class Backend:
     """In each layout a worker creates its all-reduces, connects its transport, calls `open`, and at the end `close`."""
 
     def all_reduce(
-        self, generation: int, name: str, members: Sequence[str], bucket: Bucket, stage_wide: bool
+        self, generation: int, name: str, members: Sequence[str], bucket: Bucket, stage_wide: bool, places: Places = ()
     ) -> AllReduce:
         """Creates one bucket's all-reduce. `stage_wide` says that `members` is the worker's data-parallel group.
 
@@ -56,17 +55,9 @@ class ZeroMQBackend(Backend):
         self._transport = transport
 
     def all_reduce(
-        self, generation: int, name: str, members: Sequence[str], bucket: Bucket, stage_wide: bool
+        self, generation: int, name: str, members: Sequence[str], bucket: Bucket, stage_wide: bool, places: Places = ()
     ) -> AllReduce:
-        return AllReduce(self._transport, generation, name, members, bucket)
+        return AllReduce(self._transport, generation, name, members, bucket, places)
 
     def send(self, generation: int, peer: str, key: Key, tensors: Tensors = ()) -> None:
-        device, transport = default_device(), self._transport
-        if not device.runs_ahead or peer == transport.me:
-            return transport.send(generation, peer, key, tensors)
-
-        def send() -> None:
-            with suppress(Abandoned):  # The training thread learns that from its next wait.
-                transport.send(generation, peer, key, tensors)
-
-        return device.when_done(send)
+        self._transport.send(generation, peer, key, tensors)
