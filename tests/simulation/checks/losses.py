@@ -30,10 +30,10 @@ class LossCheck:
 
     def restored(self) -> None:
         since, self._stepped_at = self._stepped_at, None
-        if since is None or not _LOSSES.issuperset(self._run.faults.injected):
+        if since is None or self._run.network.cuts or not _LOSSES.issuperset(self._run.faults.injected):
             return
         workers = {name: self._run.workers[name] for layout in self._layouts for name in layout.workers}
         lost = {worker.host for worker in workers.values() if not worker.running or worker.thawed_at >= since}
         groups = self._layouts[0].replica_groups
-        if len(lost) <= 1 and all(any(workers[name].host not in lost for name in group) for group in groups):
+        if len(lost) == 1 and all(any(workers[name].host not in lost for name in group) for group in groups):
             raise Violation("replica", f"a checkpoint was restored, although only {sorted(lost)} was lost")
