@@ -27,6 +27,9 @@ class SpotCheck(msgspec.Struct, frozen=True, tag=True):
     """Whether the step waits for the answer, as with `--checks all`."""
     seal_at: int = 0
     """For an early sample, where in the file its seal will be. See sample_files.py."""
+    layer: int | None = None
+    seconds: float = 0.0
+    """For an early sample, its layer and the profile's time for that. They choose the checker."""
 
     @property
     def due(self) -> int:

@@ -40,6 +40,8 @@ _FREE_SETUP_SECONDS, _SETUP_SHARE = 0.5, 0.002
 _PATIENCE_SECONDS, _STARVED = 0.25, 0.5
 """Checkers get the workers' priority if, while workers waited for so long, they had less than this part of one core."""
 _PRIORITY_STEPS = 256  # They keep it until no worker has waited for this many steps.
+_LONG_QUEUE, _IMBALANCE = 3, 1.5
+"""A layer leaves a checker that has so many more open requests than another, or so many times its time more work."""
 _GROWTH_SECONDS = 2.0  # If workers still have to wait after this long, the host starts another checker.
 _HURRY_SECONDS = 0.5  # An exiting host first lets its idle cores do, since a new priority may take a new checker.
 _RESTART_SECONDS = 30.0  # The wait for the next checker, after several in a row ended without an answer.
@@ -83,6 +85,16 @@ class _Checker:
     awaits_data_since: float = math.inf
     pending: list[_Request] = field(default_factory=list)  # In the order in which it will answer.
     cpu_seconds: float = 0.0
+    layers: dict[int, float] = field(default_factory=dict)  # Those whose samples it gets, with `SpotCheck.seconds`.
+
+    @property
+    def seconds_a_step(self) -> float:
+        return sum(self.layers.values())
+
+    def should_give(self, layer: int, to: "_Checker") -> bool:
+        """With a margin, since the other checker would have to build the layer."""
+        has_more_work = self.seconds_a_step - to.seconds_a_step > _IMBALANCE * self.layers[layer]
+        return has_more_work or len(self.pending) - len(to.pending) >= _LONG_QUEUE
 
     def cpu_seconds_since_last_asked(self) -> float:
         before = self.cpu_seconds
@@ -187,7 +199,7 @@ class CheckDispatcher:
 
     def _dispatch(self, request: _Request) -> None:
         """A sample that two checkers died on may be the cause of their deaths, so it is left unchecked."""
-        checker = self._choose(self._gpu_of(request.message)) if request.checkers_lost < 2 else None
+        checker = self._choose(request.message) if request.checkers_lost < 2 else None
         # A checker that has only just died still takes the request, which then goes to its successor.
         if not (
             checker and (send_with_file(checker.child.link, request.message, request.file) or checker.child.has_hung_up)
@@ -200,8 +212,20 @@ class CheckDispatcher:
     def _gpu_of(self, check: SpotCheck) -> int:
         return slot_number(check.checked_by or check.worker) % self._gpus if self._gpus else 0
 
-    def _choose(self, gpu: int) -> _Checker | None:
-        """Retires old checkers, starts a new one if needed, and returns the least busy."""
+    def _choose(self, check: SpotCheck) -> _Checker | None:
+        """A layer stays with one checker, so that only one builds it, and a slow layer waits behind no other."""
+        candidates, layer = self._active_checkers(self._gpu_of(check)), check.layer
+        if layer is None:
+            return min(candidates, key=lambda checker: (len(checker.pending), checker.seconds_a_step), default=None)
+        if own := next((checker for checker in candidates if layer in checker.layers), None):
+            candidates = [other for other in candidates if own.should_give(layer, other)] or [own]
+            del own.layers[layer]
+        if chosen := min(candidates, key=lambda checker: checker.seconds_a_step, default=None):
+            chosen.layers[layer] = check.seconds
+        return chosen
+
+    def _active_checkers(self, gpu: int) -> list[_Checker]:
+        """It retires old checkers, and starts a new one if all have work."""
         for checker in (checker for checker in self._checkers if not checker.retiring):
             paid_off = _SETUP_SHARE * (self._now - checker.started) >= checker.setup_seconds - _FREE_SETUP_SECONDS
             if paid_off and checker.setup_seconds and abs(self._step - checker.first_step) >= _LIFETIME_STEPS:
@@ -210,13 +234,13 @@ class CheckDispatcher:
         active = [checker for checker in self._checkers if not checker.retiring and checker.gpu == gpu]
         if (
             len(active) < self._wanted
-            and all(checker.pending for checker in active)
+            and all(checker.pending or checker.layers for checker in active)
             and (child := self._try_to_start(gpu))
         ):
             idle = self._may_idle and self._step >= self._priority_until and _set_policy(child, os.SCHED_IDLE)
             active.append(_Checker(child, self._step, self._now, self._now, idle, gpu))
             self._checkers.append(active[-1])
-        return min(active, key=lambda checker: len(checker.pending), default=None)
+        return active
 
     def _try_to_start(self, gpu: int) -> Child | None:
         """Returns None on failure: a host that is short of memory or processes should keep training."""
