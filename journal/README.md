@@ -125,6 +125,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [shared-verdicts.md](shared-verdicts.md) | Later hosts take over the preflight's verdict, and import transformers once. |
 | [starting.md](starting.md) | Shortening the time from the command to the first layout. |
 | [like-for-like.md](like-for-like.md) | Our published figures were unfair: the baselines lacked our GEMM, and torchft had lost some of its replica groups. |
+| [zeros-in-gradients.md](zeros-in-gradients.md) | The GEMM skips the gradients of padded tokens, with the same bits. |
 
 ## Many hosts and large models
 
