@@ -3,7 +3,6 @@
 import inspect
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
-from dataclasses import dataclass, replace
 from functools import partial
 from operator import attrgetter
 from typing import Any
@@ -13,14 +12,17 @@ from torch import Tensor, nn
 from torch.utils.checkpoint import checkpoint
 
 from unbroken.cutting.outline import Outline
-from unbroken.cutting.replay import MODES, Passed, Replay
+from unbroken.cutting.replay import MODES, Make, Passed, Replay
 from unbroken.cutting.shell import Anatomy, Call, ancestors
-from unbroken.cutting.values import PLAIN, Values, tensors_in
+from unbroken.cutting.shortcut import Shortcut, has_log
+from unbroken.cutting.values import Values
+from unbroken.device.interface import default_device
 from unbroken.numerics.execution import CompiledCall
+from unbroken.numerics.outputs import checked_outputs
 from unbroken.numerics.own_names import AROUND, OWN_NAMES, OwnNames, first_uses
 from unbroken.numerics.state import read_json, write_json
 from unbroken.step_number import times_asked
-from unbroken.torch_private import is_persistent, tree_leaves, tree_map, version_of
+from unbroken.torch_private import is_persistent
 
 
 def model_arguments(model: nn.Module, inputs: Sequence[Any]) -> tuple[Sequence[Any], dict[str, Any]]:
@@ -58,30 +60,6 @@ def _uses(model: nn.Module) -> dict[str, list[str]]:
     return {path: by_tensor[tensor] for path, tensor in named}
 
 
-@dataclass(frozen=True)
-class _Value:
-    name: str
-
-
-@dataclass
-class _Shortcut:
-    """A pass that was only the call of one module. After the same log, that call can be made without a replay."""
-
-    log: tuple[str, ...]
-    state: object
-    call: Call
-    """With a `_Value` for each argument that is not constant."""
-    key: str
-    constants: list[tuple[Tensor, int]]
-    """With their versions."""
-    result: tuple[tuple[str, ...], tuple[str, ...]]
-    """The log after the call, and the names of the values to pass on."""
-
-    def applies(self, log: tuple[str, ...], state: object) -> bool:
-        is_unchanged = all(version_of(tensor) == version for tensor, version in self.constants)
-        return is_unchanged and (self.log, self.state) == (log, state)
-
-
 class Piece(nn.Module):
     compiled_call: CompiledCall | None = None
     """Set for `Job.compile`. Only the model's modules use it, since a replay cannot be one graph."""
@@ -96,7 +74,9 @@ class Piece(nn.Module):
         self._weights = {
             path: frozenset(anatomy.paths[id(p)] for p in unit.parameters()) for path, unit in self._units.items()
         }
-        self._shortcut: _Shortcut | None = None
+        self._shortcut: Shortcut | None = None
+        self._may_skip_replay = 0 < index < len(outline.layers) - 1 and outline.layers[index].may_skip_replay
+        self._device_type = default_device().torch_device.type
         self._in_eval_mode = [module for module in model.modules() if model.training and not module.training]
         for name, path in paths.items():
             self._hold(name, path)
@@ -118,11 +98,14 @@ class Piece(nn.Module):
         return self
 
     def forward(self, *inputs: Any) -> Any:
-        if self._index == 0:
-            result = self._replay(self._make).begin(*model_arguments(self._anatomy.model, inputs))
-        else:
-            result = self._go_on(self._unpack(inputs))
-        return result if self._index == len(self._outline.layers) - 1 else self._pack(result)
+        state = self.training, torch.is_grad_enabled(), torch.is_autocast_enabled(self._device_type)
+        if (known := self._shortcut) is None or not known.applies(inputs, state):
+            return self._replay_and_learn(inputs, state)
+        result = self._make(known.call, known.key, *known.arguments_for(inputs))
+        if (outputs := known.outputs_for(inputs, result)) is not None:
+            return outputs
+        results = [result]
+        return self._run(inputs, lambda *call: results.pop() if results else self._make(*call))[0]
 
     def _hold(self, name: str, path: str) -> None:
         if path not in self._anatomy.tensors:
@@ -132,54 +115,51 @@ class Piece(nn.Module):
         else:
             self.register_buffer(name, tensor, is_persistent(*self._anatomy.places[path][0]))
 
-    def _replay(self, make: Callable[[Call, str], Any]) -> Replay:
+    def _replay_and_learn(self, inputs: Sequence[Any], state: tuple[bool, bool, bool]) -> Any:
+        self._shortcut, asked, made = None, times_asked(), list[tuple[Call, str, Any]]()
+        states = {state}
+
+        def make(call: Call, key: str, *arguments: Any) -> Any:
+            nonlocal asked
+            states.add((self.training, torch.is_grad_enabled(), torch.is_autocast_enabled(self._device_type)))
+            before = times_asked()
+            made.append((call, key, self._make(call, key, *arguments)))
+            asked += times_asked() - before  # Only `forward` itself must not depend on the step.
+            return made[-1][2]
+
+        outputs, values = self._run(inputs, make)
+        if self._may_skip_replay and len(made) == len(states) == 1 and times_asked() == asked:
+            call, given = made[0][0], set(map(id, inputs))
+            computed = (one for one in call.operands if id(one) not in given and (one.grad_fn or values.name_of(one)))
+            if call.is_unit and not call.left and next(computed, None) is None:
+                self._shortcut = Shortcut.of(*made[0], inputs, checked_outputs(outputs, ""), state)
+        return outputs
+
+    def _run(self, inputs: Sequence[Any], make: Make) -> tuple[Any, Values]:
         for name, path in self._held.items():  # A tied weight has been replaced since the layer was built.
             tensor = attrgetter(name)(self)
             if tensor is not self._anatomy.tensors[path] and isinstance(tensor, Tensor):
                 self._anatomy.replace(path, tensor)
-        return Replay(self._anatomy, self._units, self._weights, self._outline, self._index, make)
+        replay = partial(Replay, self._anatomy, self._units, self._weights, self._outline, self._index)
+        if self._index == 0:
+            result = (run := replay(make)).begin(*model_arguments(self._anatomy.model, inputs))
+        elif (passed := self._unpack(inputs)).log[0] == MODES[self.training]:
+            result = (run := replay(make)).go_on(passed)
+        else:  # A check may try this layer in one mode on inputs from the other. Only its own calls can be in its mode.
+            in_own_mode = self._in_mode(self.training, torch.is_grad_enabled())(make)
+            with self._in_mode(not self.training, not self.training):
+                result = (run := replay(in_own_mode)).go_on(passed)
+        return result if self._index == len(self._outline.layers) - 1 else self._pack(result), run.values
 
-    def _make(self, call: Call, key: str) -> Any:
+    def _make(self, call: Call, key: str, args: Sequence[Any], kwargs: Mapping[str, Any]) -> Any:
         function: Any = call.function
-        if call.is_unit and self.compiled_call:
+        if self.compiled_call and call.is_unit:
             function = partial(self.compiled_call, function)
-        if call.is_checkpointed:
+        if call.is_checkpointed and call.is_unit:
             function = partial(checkpoint, function, use_reentrant=False)
         if self._around_call:
-            return self._around_call(key, partial(function, *call.args, **call.kwargs))
-        return function(*call.args, **call.kwargs)
-
-    def _go_on(self, passed: Passed) -> Any:
-        if passed.log[0] != MODES[self.training]:
-            return self._across_modes(passed)
-        state, known = self._state(), self._shortcut
-        if known and known.applies(passed.log, state):
-            return self._take_shortcut(known, passed)
-        states, asked = list[object](), times_asked()
-
-        def make(call: Call, key: str) -> Any:
-            nonlocal asked
-            states.append(self._state())
-            before, result = times_asked(), self._make(call, key)
-            asked += times_asked() - before  # Only `forward` itself must not depend on the step.
-            return result
-
-        result = (replay := self._replay(make)).go_on(passed)
-        is_plain = states == [state] and times_asked() == asked and isinstance(result, Passed)
-        is_plain &= self._outline.layers[self._index].may_skip_replay
-        self._shortcut = self._shortcut_after(replay, passed, result, state) if is_plain else None
-        return result
-
-    def _across_modes(self, passed: Passed) -> Any:
-        """A check may try this layer in one mode on inputs from the other. Only its own calls can be in its mode."""
-        mode, has_gradients = self.training, torch.is_grad_enabled()
-
-        def make(call: Call, key: str) -> Any:
-            with self._in_mode(mode, has_gradients):
-                return self._make(call, key)
-
-        with self._in_mode(not mode, not mode):
-            return self._replay(make).go_on(passed)
+            return self._around_call(key, partial(function, *args, **kwargs))
+        return function(*args, **kwargs)
 
     @contextmanager
     def _in_mode(self, mode: bool, has_gradients: bool) -> Iterator[None]:
@@ -190,47 +170,6 @@ class Piece(nn.Module):
         finally:
             self.train(not mode)
 
-    def _state(self) -> object:
-        autocast = torch.is_autocast_enabled("cpu"), torch.is_autocast_enabled("cuda")
-        return self.training, torch.is_grad_enabled(), autocast
-
-    def _shortcut_after(self, replay: Replay, passed: Passed, result: Passed, state: object) -> _Shortcut | None:
-        ((call, key),), values = replay.own_calls, replay.values
-        versions = zip(call.operands, call.versions, strict=True)
-        constants = [(tensor, version) for tensor, version in versions if not values.is_named(tensor)]
-        if not call.is_unit or any(one.grad_fn or values.name_of(one) for one, _ in constants):
-            return None
-        leaves = tree_leaves((call.args, call.kwargs))
-        if not all(isinstance(leaf, (Tensor, torch.dtype, torch.device, *PLAIN)) for leaf in leaves):
-            return None
-        named = [tensor for tensor in call.operands if values.is_named(tensor)]
-        if any(tensor is not passed.values.get(str(values.name_of(tensor))) for tensor in named):
-            return None  # A call has changed a constant in place.
-
-        def placeholder(leaf: Any) -> Any:
-            return _Value(str(values.name_of(leaf))) if isinstance(leaf, Tensor) and values.is_named(leaf) else leaf
-
-        args, kwargs = tree_map(placeholder, (call.args, call.kwargs))
-        template = replace(call, args=args, kwargs=kwargs, operands=[], containers=[])
-        return _Shortcut(passed.log, state, template, key, constants, (result.log, tuple(result.values)))
-
-    def _take_shortcut(self, known: _Shortcut, passed: Passed) -> Any:
-        def filled(leaf: Any) -> Any:
-            return passed.values[leaf.name] if type(leaf) is _Value else leaf
-
-        args, kwargs = tree_map(filled, (known.call.args, known.call.kwargs))
-        call = replace(known.call, args=args, kwargs=kwargs, operands=tensors_in((args, kwargs)))
-        values = Values(self._anatomy.tensors, self._anatomy.paths)
-        for name, tensor in passed.values.items():
-            values.add(name, tensor)
-        call.begin()
-        output = self._make(call, known.key)
-        log, names = known.result
-        if call.entry(output, known.key, values, self._anatomy.model) == log[-1]:
-            return Passed(log, {name: values.by_name[name] for name in names})
-        outputs, self._shortcut = [output], None  # The output has another form, so `forward` may go on otherwise.
-        return self._replay(lambda call, key: outputs.pop() if outputs else self._make(call, key)).go_on(passed)
-
     def _pack(self, passed: Passed) -> Any:
         """The values alone if the log is the usual one. Otherwise None and the log follow them."""
         usual, tensors = self._outline.layers[self._index].usual, tuple(passed.values.values())
@@ -240,7 +179,7 @@ class Piece(nn.Module):
         return (*tensors, None, write_json([passed.log, list(passed.values)]))
 
     def _unpack(self, inputs: Sequence[Any]) -> Passed:
-        if len(inputs) > 1 and inputs[-2] is None:
+        if has_log(inputs):
             log, names = read_json(inputs[-1])
             return Passed(tuple(log), dict(zip(names, inputs[:-2], strict=True)))
         length, names = self._outline.layers[self._index - 1].usual or (0, ())

@@ -10,6 +10,7 @@ import random
 from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
+from functools import lru_cache
 from typing import Any, NamedTuple
 
 import numpy
@@ -25,6 +26,10 @@ INPUT = "input"
 MODES = "eval", "train"
 OWN_RANDOMNESS = "it draws from the generator of Python or NumPy between its modules, where only PyTorch's can be used"
 _UNSEEN = "it uses a tensor that an earlier layer has computed outside PyTorch's operations, or left in another object"
+
+
+Make = Callable[[Call, str, Sequence[Any], Mapping[str, Any]], Any]
+"""Makes a call of this layer, given its key and its arguments."""
 
 
 class Passed(NamedTuple):
@@ -46,6 +51,9 @@ def other_generators() -> object:
     return random.getstate(), state.get("pos"), numpy.asarray(state.get("key", state.get("state"))).tobytes()
 
 
+_parsed = lru_cache(4096)(json.loads)
+
+
 class AnotherBranch(Exception):
     """An ordinary error of a pass, since a check may try a layer at another step than that of its inputs."""
 
@@ -62,9 +70,9 @@ class Replay(Shell):
         weights: Mapping[str, frozenset[str]],
         outline: Outline,
         index: int,
-        make: Callable[[Call, str], Any],
+        make: Make,
     ) -> None:
-        """`weights` has each unit's parameters. `make` makes a call of this layer, and is given its key."""
+        """`weights` has each unit's parameters."""
         super().__init__(anatomy, units, outline.left)
         self._weights, self._outline, self._index, self._make = weights, outline, index, make
         self._is_last, self._held = index == len(outline.layers) - 1, outline.layers[index].tensors
@@ -77,8 +85,8 @@ class Replay(Shell):
         """By the call at which this layer has ended."""
         self._has_gradients = torch.is_grad_enabled()
         self._generators = other_generators() if index else None
-        self.own_calls: list[tuple[Call, str]] = []
-        """With their keys."""
+        self._has_begun = False
+        """Whether this layer has made a call."""
 
     def begin(self, args: Sequence[Any], kwargs: Mapping[str, Any]) -> Any:
         """The first layer's pass. Returns a `Passed`, or the model's output if this layer is the last."""
@@ -89,7 +97,7 @@ class Replay(Shell):
     def go_on(self, passed: Passed) -> Any:
         """A later layer's."""
         self._log, self._received = list(passed.log), passed.values
-        return self._finish(*self._mimic(json.loads(self._log[1]), names_for(INPUT), (), "its input has"))
+        return self._finish(*self._mimic(_parsed(self._log[1]), names_for(INPUT), (), "its input has"))
 
     def _finish(self, args: Sequence[Any], kwargs: Mapping[str, Any]) -> Any:
         with suppress(_Reached):
@@ -119,14 +127,14 @@ class Replay(Shell):
                 raise self._refusal(_UNSEEN)
             self._needed = call.operands
             raise _Reached
-        if self._generators and not self.own_calls and self._generators != other_generators():
+        if self._generators and not self._has_begun and self._generators != other_generators():
             raise self._refusal(OWN_RANDOMNESS)
         self._require(call.operands, weights)
-        self.own_calls.append((call, key))
+        self._has_begun = True
         if self._is_last:
-            return self._make(call, key)
+            return self._make(call, key, call.args, call.kwargs)
         call.begin()
-        result = self._make(call, key)
+        result = self._make(call, key, call.args, call.kwargs)
         self._log.append(call.entry(result, key, self.values, self.anatomy.model))
         self._answered += 1
         return result
@@ -135,10 +143,10 @@ class Replay(Shell):
         self._require(operands)
 
     def keeps_checkpoints(self) -> bool:
-        return (self._is_last and bool(self.own_calls)) or super().keeps_checkpoints()
+        return (self._is_last and self._has_begun) or super().keeps_checkpoints()
 
     def _answer(self, call: Call, key: str) -> Any:
-        name, changed, form, containers, left = json.loads(self._log[self._answered])
+        name, changed, form, containers, left = _parsed(self._log[self._answered])
         self._answered += 1
         if name != call.name or self._layer >= self._index:
             raise self._takes_another_way()

@@ -28,12 +28,17 @@ class CannotMimic(Exception):
 def tensors_in(value: Any) -> list[Tensor]:
     if isinstance(value, Tensor):
         return [value]
-    return [] if type(value) in PLAIN else [tensor for item in _items_of(value) for tensor in tensors_in(item)]
+    found: list[Tensor] = []
+    for item in value if type(value) is tuple else () if type(value) in PLAIN else _items_of(value):
+        found += [item] if type(item) is Tensor else tensors_in(item)
+    return found
 
 
 def _items_of(value: Any) -> Sequence[Any]:
     if isinstance(value, tuple | list):
         return value
+    if type(value) is dict:
+        return list(value.values())
     if isinstance(value, slice):
         return value.start, value.stop, value.step
     return list((_fields_of(value) or {}).values())
