@@ -8,7 +8,7 @@ if find_spec("transformers") is None:
     raise Refused("unbroken.huggingface needs transformers: run `pip install 'unbroken[huggingface]'`.")
 
 from unbroken.integrations.huggingface.export import export
-from unbroken.integrations.huggingface.loss import token_loss
+from unbroken.integrations.huggingface.loss import dpo_loss, token_loss
 from unbroken.integrations.huggingface.model import CausalLM
 
-__all__ = ["CausalLM", "export", "token_loss"]
+__all__ = ["CausalLM", "dpo_loss", "export", "token_loss"]

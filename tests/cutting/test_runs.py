@@ -18,7 +18,7 @@ from tests.worker.test_memory import MIB, peak
 from unbroken.exports import load_export
 
 
-@pytest.mark.parametrize("name", ["nanogpt", "llama", "vit", "masked", "noisy"])
+@pytest.mark.parametrize("name", ["nanogpt", "llama", "vit", "masked", "noisy", "balanced"])
 def test_three_stages_through_a_kill(tmp_path: Path, name: str) -> None:
     with Trial(tmp_path, "--stages", 3, job=JOBS / "trapped_module.py", name=name) as trial:
         run = trial.run(4)

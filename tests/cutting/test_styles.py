@@ -59,6 +59,10 @@ def plain_loop(job: Job, model: nn.Module) -> list[tuple[float, float]]:
         curve.append((total / count, nn.utils.get_total_norm(gradients).item()))
         optimizer.step()
         optimizer.zero_grad()
+        for module in model.modules():
+            if isinstance(module, modules.BiasedExperts):
+                module.after_step()
+                module.counts.zero_(), module.score_sums.zero_()
     return curve
 
 

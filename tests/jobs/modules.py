@@ -11,7 +11,7 @@ from torch import nn
 from torch.nn import functional as F
 from torch.utils.checkpoint import checkpoint, checkpoint_sequential
 
-from unbroken import Job, current_step
+from unbroken import Job, accumulate, current_step
 
 VOCABULARY, LENGTH, WIDTH, HEADS, DEPTH = 200, 12, 48, 4, 3
 
@@ -371,6 +371,31 @@ class Mixture(Base):
         return Output(logits, torch.stack(found).mean() if found else total)
 
 
+class BiasedExperts(nn.Module):
+    """Balances its router by a bias, as DeepSeek-V3 does."""
+
+    def __init__(self):
+        super().__init__()
+        self.gate, self.experts = nn.Linear(WIDTH, 4), nn.ModuleList(mlp() for _ in range(4))
+        self.register_buffer("bias", torch.zeros(4))
+        self.register_buffer("counts", torch.zeros(4, dtype=torch.long), persistent=False)
+        self.register_buffer("mean_scores", torch.zeros(4))
+        self.register_buffer("score_sums", torch.zeros(4))
+
+    def forward(self, x):
+        scores = self.gate(x).sigmoid()
+        chosen = F.one_hot((scores + self.bias).argmax(-1), 4)
+        accumulate(self.counts, chosen.sum((0, 1)))
+        for row in scores:
+            accumulate(self.score_sums, row.sum(0))
+        outputs = torch.stack([expert(x) for expert in self.experts], -1)
+        return x + (outputs * (scores * chosen)[..., None, :]).sum(-1)
+
+    def after_step(self):
+        self.bias += 0.01 * (self.counts.float().mean() - self.counts).sign()
+        self.mean_scores = 0.5 * self.mean_scores + self.score_sums / self.counts.sum()
+
+
 class Checkpointed(Base):
     def __init__(self, way):
         super().__init__()
@@ -484,6 +509,7 @@ MODELS = {
     "skips": Skips,
     **{f"mixture by {way}": partial(Mixture, way) for way in ("sum", "list", "argument", "attribute")},
     **{f"checkpointed {way}": partial(Checkpointed, way) for way in ("each", "reentrant", "sequential", "all")},
+    "balanced": partial(Base, BiasedExperts),
     "looped": Looped,
     "parallel": Parallel,
     "pruning": Pruning,

@@ -21,6 +21,7 @@ from unbroken.cutting.shell import Anatomy, ancestors, cannot_cut, line_in
 from unbroken.cutting.trial import Trial, hashes_of
 from unbroken.errors import Refused, UnbrokenError
 from unbroken.job import Job
+from unbroken.numerics.after_step import has_after_step
 from unbroken.numerics.batches import load_batch
 from unbroken.numerics.evaluation import eval_mode
 from unbroken.numerics.model import Model
@@ -93,6 +94,7 @@ def find_outline(model: Model) -> Outline:
     if job.eval_dataset is not None:
         with eval_mode(hollow.model):
             outline = run_trial().with_values(outline, "passes_on_in_eval")
+    _check_after_steps(anatomy, outline)
     outline = replace(outline, tied=_ties(anatomy, outline))
     return _Comparison(model, pieces, trial, outline).run()
 
@@ -143,6 +145,25 @@ def _is_within_a_block(model: nn.Module, path: str) -> bool:
         if is_repeated and not (isinstance(parent, nn.ModuleDict) and isinstance(child, _LISTS)):
             return True
     return False
+
+
+def _check_after_steps(anatomy: Anatomy, outline: Outline) -> None:
+    """One layer alone must hold a module that has an `after_step`, with its buffers."""
+    model = anatomy.model
+    for path, module in model.named_modules():
+        if has_after_step(module):
+            written = anatomy.tensors_of(module) & anatomy.written
+            held = [
+                layer
+                for layer in outline.layers
+                if any(module in model.get_submodule(one).modules() for one in layer.modules)
+            ]
+            if len(held) != 1 or sum(not written.isdisjoint(layer.tensors) for layer in outline.layers) > 1:
+                raise cannot_cut(
+                    model,
+                    f"{path or 'the model itself'} has an `after_step`, so one layer alone must call it and read its "
+                    "buffers. Give the method to a block, or to a module within one",
+                )
 
 
 def _ties(anatomy: Anatomy, outline: Outline) -> tuple[tuple[tuple[int, str], ...], ...]:

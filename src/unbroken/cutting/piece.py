@@ -71,9 +71,7 @@ class Piece(nn.Module):
         model, paths = anatomy.model, attributes_of(anatomy, outline, index)
         self._anatomy, self._outline, self._index = anatomy, outline, index
         self._units = {path: model.get_submodule(path) for path in outline.units}
-        self._weights = {
-            path: frozenset(anatomy.paths[id(p)] for p in unit.parameters()) for path, unit in self._units.items()
-        }
+        self._weights = {path: anatomy.tensors_of(unit) & anatomy.parameters for path, unit in self._units.items()}
         self._shortcut: Shortcut | None = None
         self._may_skip_replay = 0 < index < len(outline.layers) - 1 and outline.layers[index].may_skip_replay
         self._device_type = default_device().torch_device.type
@@ -131,7 +129,8 @@ class Piece(nn.Module):
         if self._may_skip_replay and len(made) == len(states) == 1 and times_asked() == asked:
             call, given = made[0][0], set(map(id, inputs))
             computed = (one for one in call.operands if id(one) not in given and (one.grad_fn or values.name_of(one)))
-            if call.is_unit and not call.left and next(computed, None) is None:
+            is_replaceable = self._anatomy.written.intersection(map(self._anatomy.paths.get, map(id, call.operands)))
+            if call.is_unit and not (call.left or is_replaceable) and next(computed, None) is None:
                 self._shortcut = Shortcut.of(*made[0], inputs, checked_outputs(outputs, ""), state)
         return outputs
 

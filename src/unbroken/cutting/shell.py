@@ -23,6 +23,7 @@ from torch.overrides import TorchFunctionMode
 from unbroken.cutting.hollow import Place, places_of_tensors
 from unbroken.cutting.values import Values, tensors_in
 from unbroken.errors import Refused
+from unbroken.numerics.after_step import has_after_step
 from unbroken.torch_private import CALL_OVERRIDE, base_of, replacing_checkpoints, version_of, without_top_mode
 
 _OF_THE_FORM = {"shape", "size", "dim", "ndim", "ndimension", "numel", "nelement", "__len__", "__hash__", "dtype"}
@@ -76,6 +77,14 @@ class Anatomy:
             self.tensors[first] = tensor
             self.places.setdefault(first, []).append(at)
         self.parameters = {path for path, tensor in self.tensors.items() if isinstance(tensor, nn.Parameter)}
+        self.written = {
+            self.paths[id(buffer)]
+            for module in model.modules()
+            if has_after_step(module)
+            for buffer in module.buffers()
+        }
+        """The buffers that an `after_step` may write."""
+        self.parameters |= self.written
         members = [
             (id(member), path)
             for path in blocks
@@ -210,7 +219,8 @@ class Shell(TorchFunctionMode):
             self._is_in_a_call = False
 
     def _is_variable(self, tensor: Tensor) -> bool:
-        return tensor.requires_grad or isinstance(tensor, nn.Parameter) or self.values.name_of(tensor) is not None
+        is_trained = self.anatomy.paths.get(id(tensor)) in self.anatomy.parameters
+        return is_trained or tensor.requires_grad or self.values.name_of(tensor) is not None
 
     def _on_unit(self, path: str, module: nn.Module, override: Any, /, *args: Any, **kwargs: Any) -> Any:
         attributes, is_inner = vars(module), self._is_in_a_call

@@ -17,6 +17,7 @@ from unbroken.cutting.replay import INPUT, OWN_RANDOMNESS, key_of, other_generat
 from unbroken.cutting.shell import Anatomy, Call, Shell, ancestors, cannot_cut, line_in, names_for
 from unbroken.cutting.values import tensors_in
 from unbroken.device.host import tensor_digest
+from unbroken.numerics.after_step import has_after_step
 from unbroken.torch_private import without_modes
 
 
@@ -54,7 +55,8 @@ class Trial(Shell):
         """`seed` is called before each call, with its number."""
         model = hollow.model
         outer = {module for block in blocks for module in ancestors(model, block).values()}
-        units = {path: one for path, one in model.named_modules() if one not in outer and list(one.parameters())}
+        inner = {path: module for path, module in model.named_modules() if module not in outer}
+        units = {path: module for path, module in inner.items() if list(module.parameters()) or has_after_step(module)}
         super().__init__(anatomy, units, {})
         self.calls: list[Seen] = []
         self._hollow, self._blocks, self._seed = hollow, blocks, seed

@@ -16,6 +16,7 @@ from torch.optim import Optimizer
 from unbroken.device.host import overwrite
 from unbroken.device.interface import Device, default_device
 from unbroken.numerics import fixed_point
+from unbroken.numerics.after_step import AfterStep
 from unbroken.numerics.digests import Digests, combine, state_hash
 from unbroken.numerics.extra_state import ExtraState
 from unbroken.numerics.state import EXTRA, State, hashing, read_json, storable, write_json
@@ -26,6 +27,7 @@ from unbroken.numerics.update.sealed import SealedUpdate
 
 _SCALES = "grids"
 """The key of the scales in a checkpoint. It is part of the state hash, so it cannot be renamed."""
+_SCALES_OF_SUMS = "sums"
 _SWITCHED, _STRIDES = ".@requires_grad", ".@strides"
 LARGE_BYTES = 256 << 10
 """A smaller tensor is not worth sparing a sweep of its memory."""
@@ -73,6 +75,9 @@ class LayerState:
     uses: int = 1
     """How many layers contribute to its gradient."""
     extra_state: ExtraState | None = None
+    after_step: AfterStep | None = None
+    sums: list[Trainable] = field(default_factory=list)
+    """Those of `after_step`. They are summed with the `trainables`, but no optimizer has them."""
     device: Device = field(default_factory=default_device)
     optimizer_hooks: set[int] = field(default_factory=set)
     """For a tied weight: the `hook_numbers` of the hooks that the job's `optimizer` has registered on it."""
@@ -84,6 +89,10 @@ class LayerState:
     """By place, the first strides of each trainable that has been given others, as by `weight.data = other`."""
     _as_loaded: State = field(init=False, default_factory=dict)
     """Until the next update: all but the weights of a checkpoint of format 2, whose hashes the run has agreed on."""
+
+    @property
+    def summed(self) -> list[Trainable]:
+        return self.trainables + self.sums
 
     @property
     def optimizer(self) -> Optimizer | None:
@@ -188,6 +197,8 @@ class LayerState:
     def _with_record(self, of_update: Callable[[State], dict[str, Any]] | None) -> State:
         tensors = self.weights()
         record: dict[str, Any] = {_SCALES: [trainable.scale for trainable in self.trainables]}
+        if self.sums:
+            record[_SCALES_OF_SUMS] = {one.name: one.scale for one in self.sums}
         record |= of_update(tensors) if of_update else {"optimizers": []}
         tensors[self._json_name] = write_json(record)
         return tensors
@@ -229,6 +240,8 @@ class LayerState:
         self.load_weights(state)
         for trainable, value in zip(self.trainables, record[_SCALES], strict=True):
             trainable.scale = value
+        for one in self.sums:
+            one.scale = record.get(_SCALES_OF_SUMS, {}).get(one.name, fixed_point.FIRST_SCALE)
         with self.device.lasting_memory():
             if update and self.has_own_optimizer and "update" not in record:
                 live, weights = format2.restore(update, record, state, not for_fork), self.weights()

@@ -1,7 +1,8 @@
 """A fork never chooses by itself between the saved value of a buffer and the one that its job builds.
 
 A buffer may be a setting, such as the frequencies of rotary positions, or a random draw that the weights were trained
-with. Only the user knows which. A module's extra state counts as a buffer.
+with. Only the user knows which. A module's extra state counts as a buffer. The buffers that an `after_step` may
+write are trained, so they are taken like parameters.
 """
 
 from collections import defaultdict
@@ -31,6 +32,8 @@ def built_buffers(parent: Parent, model: Model) -> dict[str, State]:
         saved, layer_state = _by_buffer(hashes), model.layer_states[str(layer)]
         for name, built in _by_buffer(layer_state.weights()).items():
             if name in layer_state.parameters or name not in saved:  # Format 1 saved no extra state.
+                continue
+            if layer_state.after_step and name in layer_state.after_step.buffers:
                 continue
             names.append(name)
             example = next(iter(saved[name].values()))  # It shows the hash function of the parent's device.

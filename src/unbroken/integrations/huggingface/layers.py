@@ -21,13 +21,16 @@ from unbroken.numerics.state import read_json, write_json
 from unbroken.preflight.model_library import LibraryModel
 
 _INPUTS = ("input_ids", "attention_mask", "position_ids")
+_BOUNDARIES = ("cu_seq_lens_q", "cu_seq_lens_k", "max_length_q", "max_length_k", "seq_idx")
+"""Of packed documents, as TRL's collators give them. Only some kinds of block read them."""
+_FOR_THE_LOSS = ("completion_mask", "assistant_masks", "ref_chosen_logps", "ref_rejected_logps")
 
 
 @dataclass
 class _Passed:
     outputs: Sequence[Tensor | None]
     """Of the block before, as far as they are needed. The first are the hidden states."""
-    inputs: dict[str, Tensor]
+    inputs: dict[str, Any]
     """The model's own. Empty if they are only tokens, which later layers do not need."""
     router_logits: Tensor | None = None
     """Those of all blocks so far, stacked."""
@@ -41,9 +44,10 @@ class _Passed:
         hidden, *others = self.outputs
         others += [None] * (outline.passed_outputs - len(self.outputs))
         items = [hidden, *map(self.inputs.get, _INPUTS), self.router_logits, *self.early, *others]
-        if self.shared:
-            tuples = {key: value if isinstance(value, tuple) else (value,) for key, value in self.shared.items()}
-            sizes = [(key, len(value) if isinstance(value, tuple) else None) for key, value in self.shared.items()]
+        boundaries = {name: torch.as_tensor(self.inputs[name]) for name in _BOUNDARIES if name in self.inputs}
+        if named := {**self.shared, **boundaries}:
+            tuples = {key: value if isinstance(value, tuple) else (value,) for key, value in named.items()}
+            sizes = [(key, len(value) if isinstance(value, tuple) else None) for key, value in named.items()]
             items += [write_json(sizes), *chain.from_iterable(tuples.values())]
         while items[-1] is None:
             items.pop()
@@ -53,11 +57,14 @@ class _Passed:
     def unpack(cls, packed: Sequence[Any], outline: Outline) -> "_Passed":
         items: Iterator[Any] = chain(packed, repeat(None))
         hidden = next(items)
-        inputs = {name: tensor for name in _INPUTS if (tensor := next(items)) is not None}
+        inputs: dict[str, Any] = {name: tensor for name in _INPUTS if (tensor := next(items)) is not None}
         router_logits, early = next(items), tuple(islice(items, len(outline.early)))
         outputs = (hidden, *islice(items, outline.passed_outputs - 1))
         sizes = [] if (header := next(items)) is None else read_json(header)
         shared = {key: next(items) if size is None else tuple(islice(items, size)) for key, size in sizes}
+        for name in (name for name in _BOUNDARIES if name in shared):
+            value: Any = shared.pop(name)
+            inputs[name] = value if value.ndim else int(value)
         return cls(outputs, inputs, router_logits, early, shared)
 
 
@@ -181,13 +188,14 @@ class Head(_Layer):
 def model_inputs(batch: Any) -> dict[str, Tensor]:
     """The first layer's input, as keyword arguments of the model."""
     inputs = {k: v for k, v in batch.items() if v is not None} if isinstance(batch, Mapping) else {"input_ids": batch}
-    if "input_ids" not in inputs or not inputs.keys() <= set(_INPUTS):
+    inputs = {name: value for name, value in inputs.items() if name not in _FOR_THE_LOSS}
+    if "input_ids" not in inputs or not inputs.keys() <= {*_INPUTS, *_BOUNDARIES}:
         raise Refused(
             "CausalLM takes a tensor of tokens, or a mapping with input_ids and any of attention_mask and "
-            f"position_ids. This batch has {', '.join(map(str, inputs))}. Leave the rest out in `collate`."
+            f"position_ids, or a batch of TRL's for SFT or DPO. This batch has {', '.join(map(str, inputs))}. Leave the rest out in `collate`."
         )
     for name, value in inputs.items():
-        if not isinstance(value, Tensor) or value.ndim < 2:
+        if name in _INPUTS and (not isinstance(value, Tensor) or value.ndim < 2):
             raise Refused(
                 f"CausalLM needs {name} as a tensor with one row for each example. Return tensors from the data set, "
                 "or pass one of transformers' collators as `collate`."

@@ -78,7 +78,8 @@ def check_state_unchanged(model: Model, index: int, initial: dict[str, str]) -> 
         raise Refused(
             f"{model.name(index)} cannot be made exact: its forward pass changes {changed[0]}, as running statistics "
             "do, so the result would depend on which worker saw which micro-batch. Use GroupNorm or LayerNorm, "
-            "or track_running_stats=False, or put the module in eval mode."
+            "or track_running_stats=False, or put the module in eval mode. For a sum over the batch, use "
+            "`unbroken.accumulate`, in a module that has an `after_step` method."
         )
 
 

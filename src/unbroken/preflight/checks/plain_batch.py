@@ -33,7 +33,10 @@ def plain_batch(model: Model, order: DataOrder, step: int, micro_batch: int) -> 
     with at_step(step), model.calls("collate", f"{when}, on examples {indices}", "collate", step, micro_batch):
         collated = (job.collate or default_collate)(examples)
         if isinstance(collated, Mapping):
-            collated = {name: collated[name] for name in collated if name != "labels"}, collated["labels"]
+            collated = (
+                {name: collated[name] for name in collated if name != "labels"},
+                collated.get("labels", {**collated}),
+            )
         inputs, target = collated
     copies = {id(t): _transfer(model, t) for t in tree_leaves((inputs, target)) if isinstance(t, Tensor)}
     inputs, target = tree_map_only(Tensor, lambda t: copies[id(t)], (inputs, target))

@@ -86,7 +86,9 @@ class LayerRunner:
         """Steps the optimizers with the gradients of the latest pass, whose `step` this is."""
         model = self._model
         # A parameter that got no gradient from this micro-batch needs memory for its optimizer state all the same.
-        self._bucket.settle([max(amax, fixed_point.ALL_ZERO) for amax in self._bucket.local_amaxes()])
+        sums = {one for state in model.layer_states.values() for one in state.sums}
+        amaxes = zip(self._bucket.views, self._bucket.local_amaxes(), strict=True)
+        self._bucket.settle([amax if v.trainable in sums else max(amax, fixed_point.ALL_ZERO) for v, amax in amaxes])
         for name, state in model.layer_states.items():
             if state.uses > 1:
                 with suppress(JobFailed):

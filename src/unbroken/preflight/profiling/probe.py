@@ -308,7 +308,7 @@ def _cost(state: LayerState) -> Cost:
     return Cost(
         state=sum(tensor.nbytes for tensor in state.state().values()),
         gradient=sum(trainable.parameter.nbytes for trainable in state.trainables),
-        sum=8 * sum(trainable.elements for trainable in state.trainables),
+        sum=8 * sum(trainable.elements for trainable in state.summed),
         update=_update_bytes(state),
     )
 

@@ -44,6 +44,8 @@ class _Outline:
     """Of the parameters."""
     others: dict[str, str] = field(default_factory=dict)
     """The buffers and the extra state, each with the hash of the value that the job builds."""
+    trained_buffers: set[str] = field(default_factory=set)
+    """Those that an `after_step` may write."""
     tied: defaultdict[str, list[str]] = field(default_factory=lambda: defaultdict(list))
     """By a tied weight's layer state, all of its names."""
     optimized: list[str] = field(default_factory=list)
@@ -104,11 +106,13 @@ class DcpImport:
         outline = _Outline()
         for layer in self._layers:
             module = self._build(layer)
-            names = plain_keys(module, layer)
+            names, after_step = plain_keys(module, layer), self.model.layer_states[str(layer)].after_step
             ties = {state.parameters[name]: name for name, state in self.model.layer_states.items() if "." in name}
             for key, value in module.state_dict(keep_vars=True).items():
                 if not isinstance(value, nn.Parameter):
                     outline.others[names[key]] = _hash_of(value)
+                    if after_step and f"{layer}.{key}" in after_step.buffers:
+                        outline.trained_buffers.add(names[key])
                     continue
                 outline.shapes[names[key]] = list(value.shape)
                 if value in ties:
@@ -158,7 +162,8 @@ class DcpImport:
         """Those whose saved value replaces the job's. One that the checkpoint lacks stays as it is built."""
         built = {name: hashed for name, hashed in self._outline.others.items() if name in self._entries}
         differing = [name for name in built if _hash_of(self._read(name)) != built[name]]
-        return sorted(set(differing) - buffers.chosen_as_built(self.flag, list(built), differing))
+        undecided = [name for name in differing if name not in self._outline.trained_buffers]
+        return sorted(set(differing) - buffers.chosen_as_built(self.flag, list(built), undecided))
 
     def _read(self, name: str) -> Any:
         return self._reader.read({name: self._entries[name]})[name]
