@@ -1,10 +1,10 @@
 """Messages between one host's workers: through shared memory while they fit, and in order whichever way they take."""
 
-import random
 import tempfile
 from collections.abc import Iterator
 
 import numpy
+import psutil
 import pytest
 import torch
 
@@ -13,6 +13,7 @@ from tests.support.servers import eventually
 from unbroken.comm.shared_buffers import Receiver, Sender
 from unbroken.comm.sockets import Keys, Network
 from unbroken.comm.transport import Transport
+from unbroken.device.shared_memory import SharedTensors
 
 
 @pytest.fixture
@@ -52,19 +53,17 @@ def test_what_was_sent_outlives_its_sender_and_its_buffer(folder: str) -> None:
     assert not receiver._sockets and not receiver._buffers
 
 
-def test_lent_data_is_never_overwritten_while_it_is_in_use_and_its_room_comes_back(folder: str) -> None:
-    receiver, sender, draw = Receiver(folder, "b"), Sender(folder, "b"), random.Random(0)
-    kept, refused = [], 0
-    for number in range(500):
-        data = bytes([number % 256]) * draw.choice([0, 1, 1000, 700_001])
-        refused += not sender.send(b"header", data, lend=draw.random() < 0.7)
-        kept += [(data, numpy.frombuffer(frame, numpy.uint8)) for _, (frame,) in receiver.receive()]
-        assert all(array.tobytes() == sent for sent, array in kept)
-        kept = [pair for pair in kept if draw.random() < 0.9]
-    assert 0 < refused < 100
-    kept.clear()
-    receiver.release()
-    assert sender.send(b"header", bytes(4_000_000))
+def test_lent_bytes_are_read_where_they_lie_and_leave_no_descriptor(folder: str) -> None:
+    receiver, sender, shared = Receiver(folder, "b"), Sender(folder, "b"), SharedTensors(3_000_000, [torch.int64])
+    assert sender.send(b"first") and received(receiver) == [(b"first", [])]
+    before, lent = psutil.Process().num_fds(), shared.tensors[0][1000:]
+    assert sender.send(b"header", shared.place_of(lent))
+    ((header, (loan,)),) = receiver.receive()
+    torch.arange(len(lent), out=lent)
+    loan.read(read := numpy.empty(len(lent) - 1, numpy.int64), skip=8)
+    assert header == b"header" and (read == lent[1:].numpy()).all() and shared.place_of(lent.clone()) is None
+    del loan
+    assert psutil.Process().num_fds() <= before
 
 
 def test_messages_keep_their_order_across_both_paths(network: Network) -> None:
@@ -124,3 +123,17 @@ def test_idle_peers_come_to_be_pinged_together_and_none_waits_longer_for_that(ne
         sender.receive(now)
         sender.ping(next_burst_in=0.5 - now % 0.5)
     assert pings == [0, 0, 0.5, 0.5, 1, 1]
+
+
+@pytest.mark.parametrize(("peers", "times"), [(8, [0, 0.5, 1, 1.5, 2]), (9, [0, 1, 2])])
+def test_many_peers_are_pinged_half_as_often_until_one_is_silent(network: Network, peers: int, times: list) -> None:
+    sender, names, pings = Transport(network, "a", 5), [f"far{number}" for number in range(peers)], []
+    sender._ping = lambda peer, *_, **__: (pings.append((peer, now)), sender._last_sent.update({peer: now}))
+    sender.connect(0, dict.fromkeys(names, ""), names)
+    for now in (quarter / 4 for quarter in range(9)):
+        sender.receive(now)
+        for name in names[bool(now) :]:
+            sender._hear(name, "")
+        sender.ping(next_burst_in=sender.burst_seconds - now % sender.burst_seconds)
+    assert [when for peer, when in pings if peer == "far1"] == times
+    assert [when for peer, when in pings if peer == "far0"][-3:] == [1.5, 1.75, 2]

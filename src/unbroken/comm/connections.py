@@ -20,6 +20,8 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from unbroken.comm.links import IncomingLink, OutgoingLink, Record
+from unbroken.comm.messages import Path
+from unbroken.comm.paths import path_of
 from unbroken.comm.shared_buffers import Sender
 from unbroken.comm.sockets import Network
 from unbroken.comm.strangers import Strangers
@@ -116,6 +118,11 @@ class PeerConnections:
         link = self._peers[name].link
         return bool(link and not link.is_open and time.monotonic() - link.opened_at > _SLOW_HANDSHAKE * self._deadline)
 
+    def path(self, name: str) -> Path | None:
+        """None unless a connection to the peer is open, and leads to another host."""
+        link = self._peers[name].link if self.is_remote(name) else None
+        return path_of(link.line) if link and link.is_open else None
+
     def dial(self, name: str, address: str) -> None:
         """Connects to the peer. Does nothing if there is a connection already."""
         if name in self._peers:
@@ -129,12 +136,12 @@ class PeerConnections:
             peer = self._peers[name] = _Peer(address, is_remote=True)
         self._open(peer)
 
-    def share(self, name: str, record: Record, lend: bool) -> bool:
+    def share(self, name: str, record: Record) -> bool:
         """Sends a record through shared memory, if it can. That may overtake earlier records."""
         if name not in self._shared:
             return False
         growth = max(_SHARED_BYTES - sum(sender.touched for sender in self._shared.values()), 0)
-        return self._shared[name].send(record.header, record.frame if len(record.frame) else None, growth, lend)
+        return self._shared[name].send(record.header, record.frame if len(record.frame) else None, growth)
 
     def send(self, name: str, *records: Record) -> None:
         """Never blocks. Long frames are borrowed until they have been sent."""

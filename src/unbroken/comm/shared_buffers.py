@@ -1,9 +1,9 @@
 """Messages between the workers of one host, through shared memory, with no thread in between.
 
 Each sender has its own buffer for each receiver. It copies a message's data there, and sends the header over a
-Unix socket. The receiver copies the data out, or uses it in place if the sender has lent it, and notes in the buffer
-how many messages it is done with. Neither ever waits for the other or takes a lock, so a frozen or dead peer can at
-worst fill its own buffer. A message that does not fit is refused, and the caller sends it through a socket.
+Unix socket. The receiver copies the data out, and notes in the buffer how many messages it is done with. Neither ever
+waits for the other or takes a lock, so a frozen or dead peer can at worst fill its own buffer. A message that does not
+fit is refused, and the caller sends it through a socket.
 
 Data that lies in shared memory already is not copied at all: its file's descriptor travels with the header.
 """
@@ -12,7 +12,6 @@ import mmap
 import select
 import socket
 import struct
-import weakref
 from collections import deque
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, suppress
@@ -27,8 +26,8 @@ from unbroken.memory_files import create_memory_file
 _BUFFER_BYTES = 4 << 20
 """Only the pages that have been used take memory. A sender starts at the front whenever there is room."""
 _LARGEST_MESSAGE = 1 << 15
-_PLACE = struct.Struct("<qq?")
-"""Precedes each header: the offset of the message's data, its length or -1 if it has none, and whether it is lent."""
+_PLACE = struct.Struct("<qq")
+"""Precedes each header: the offset of the message's data, and its length or -1 if it has none."""
 _ELSEWHERE = -2
 """In place of a length: the offset is within the file whose descriptor comes with the header."""
 _DESCRIPTOR = struct.Struct("i")
@@ -46,20 +45,13 @@ class _Buffer:
         """The memory is unmapped when this object is dropped."""
         self.bytes = numpy.frombuffer(mmap.mmap(file, _BUFFER_BYTES), numpy.uint8)
         self.read = self.bytes[:8].view(numpy.uint64).data
-        self._in_use: deque[weakref.ref[Any]] = deque()
-        """On the receiver: the messages that `read` does not count yet, each by a weak reference to its data."""
+        self.taken = 0
+        """On the receiver: what `read` is about to be."""
 
-    def take(self, start: int, length: int, lent: bool) -> list[Any]:
-        """For the receiver: a list with the next message's data, if it has any."""
-        data = self.bytes[start : start + length]
-        self._in_use.append(weakref.ref(data))
-        return [] if length < 0 else [data.data if lent else data.copy().data]
-
-    def release(self) -> None:
-        """Lets the sender overwrite the oldest messages, as far as nothing refers to their data any more."""
-        while self._in_use and self._in_use[0]() is None:
-            self._in_use.popleft()
-            self.read[0] += 1
+    def take(self, start: int, length: int) -> list[Any]:
+        """For the receiver: a list with a copy of the next message's data, if it has any."""
+        self.taken += 1
+        return [] if length < 0 else [self.bytes[start : start + length].copy().data]
 
 
 class Sender:
@@ -80,13 +72,13 @@ class Sender:
         self.touched = _START
         """Bytes of the buffer that have been used, and so take memory."""
 
-    def send(self, header: bytes, data: Any = None, growth: int = _BUFFER_BYTES, lend: bool = False) -> bool:
+    def send(self, header: bytes, data: Any = None, growth: int = _BUFFER_BYTES) -> bool:
         """Never blocks. False if the message was not sent. Otherwise the receiver can read it already.
 
-        `touched` grows by at most `growth` bytes. To `lend` saves a copy, if the receiver soon drops the data.
+        `touched` grows by at most `growth` bytes.
         """
         if isinstance(data, Place):
-            return self._post(_PLACE.pack(data.offset, _ELSEWHERE, False) + header, [data.descriptor])
+            return self._post(_PLACE.pack(data.offset, _ELSEWHERE) + header, [data.descriptor])
         length = -1 if data is None else len(data)
         place = self._find_room(max(length, 1))
         if not place or place.stop > self.touched + growth:
@@ -94,7 +86,7 @@ class Sender:
         self.touched = max(self.touched, place.stop)
         if data is not None:
             self._buffer.bytes.data[place.start : place.start + length] = data
-        if not self._post(_PLACE.pack(place.start, length, lend) + header):
+        if not self._post(_PLACE.pack(place.start, length) + header):
             return False
         self._sent += 1
         self._unread.append(place)
@@ -157,12 +149,6 @@ class Receiver:
                 self._poller.unregister(descriptor)
                 self._sockets.pop(descriptor).close()
                 self._buffers.pop(descriptor, None)
-        self.release()
-
-    def release(self) -> None:
-        """Frees the room of lent data that has been dropped. Call it after a system call, which orders its reads."""
-        for buffer in self._buffers.values():
-            buffer.release()
 
     def _accept(self) -> list[int]:
         accepted = []
@@ -182,10 +168,13 @@ class Receiver:
             with open(socket.recv_fds(connection, _START, 1)[1][0], "rb") as file:
                 self._buffers[descriptor] = _Buffer(file.fileno())
         buffer = self._buffers[descriptor]
-        while (received := connection.recvmsg(_LARGEST_MESSAGE, _RIGHTS_BYTES, socket.MSG_CMSG_CLOEXEC))[0]:
-            message, rights = received[:2]
-            start, length, lent = _PLACE.unpack_from(message)
-            if length == _ELSEWHERE:
-                yield message[_PLACE.size :], [Loan(Place(_DESCRIPTOR.unpack(rights[0][2])[0], start))]
-            else:
-                yield message[_PLACE.size :], buffer.take(start, length, lent)
+        try:
+            while (received := connection.recvmsg(_LARGEST_MESSAGE, _RIGHTS_BYTES, socket.MSG_CMSG_CLOEXEC))[0]:
+                message, rights = received[:2]
+                start, length = _PLACE.unpack_from(message)
+                if length == _ELSEWHERE:
+                    yield message[_PLACE.size :], [Loan(Place(_DESCRIPTOR.unpack(rights[0][2])[0], start))]
+                else:
+                    yield message[_PLACE.size :], buffer.take(start, length)
+        finally:
+            buffer.read[0] = buffer.taken  # Only now, since the last system call has ordered the copies before it.
