@@ -50,10 +50,9 @@ def plain_losses(model: Any, recipe: Any, examples: list[Any], method: str) -> I
         yield (total / count).item()
 
 
-@pytest.mark.parametrize(("method", "kind", "is_tied"), [("sft", "lfm2", True), ("dpo", "phi", False)])
+@pytest.mark.parametrize(("method", "kind", "is_tied"), [("sft", "llama", True), ("dpo", "phi", False)])
 def test_through_a_kill(tmp_path: Path, recipe: Any, method: str, kind: str, is_tied: bool) -> None:
-    changes = {"layer_types": ["conv", "full_attention"]} if kind == "lfm2" else {}
-    plain = save_model(kind, folder := tmp_path / "model", depth=2, tie_word_embeddings=is_tied, **changes).train()
+    plain = save_model(kind, folder := tmp_path / "model", depth=2, tie_word_embeddings=is_tied).train()
     given = {"source": str(folder), "vocabulary": plain.config.vocab_size, "method": method}
     with Trial(tmp_path, "--stages", 2, job=JOBS / "fine_tuning.py", **given) as trial:
         run = trial.run(3)
@@ -69,6 +68,15 @@ def test_through_a_kill(tmp_path: Path, recipe: Any, method: str, kind: str, is_
     torch.testing.assert_close(trained.state_dict(), plain.state_dict(), rtol=0, atol=1e-4)
     assert (saved.chat_template, saved.get_vocab()) == (recipe.TEMPLATE, tokenizer.get_vocab())
     assert tokenizer.eos_token_id in trained.generation_config.eos_token_id
+
+
+def test_the_blocks_get_the_boundaries_of_packed_documents(recipe: Any) -> None:
+    """A convolution or a recurrence would otherwise run across them in silence."""
+    batch, seen = recipe.flattened([{"input_ids": [3, 4, 5]}, {"input_ids": [6, 7]}]), []
+    embed, first, second, _ = (build() for build in CausalLM(tiny_config("llama", depth=2)).layers)
+    second.block.register_forward_pre_hook(lambda _, __, named: seen.append(named), with_kwargs=True)
+    second(*first(*embed({name: batch[name] for name in batch.keys() - {"labels"}})))
+    assert (seen[0]["max_length_q"], seen[0]["seq_idx"].tolist()) == (3, [[0, 0, 0, 1, 1]])
 
 
 def test_a_vocabulary_never_shrinks(recipe: Any) -> None:

@@ -292,7 +292,7 @@ class Masked(Base):
         if attention_mask is not None and not attention_mask.all():
             mask = mask & attention_mask[:, None, None, :].bool()
         angles = self.rotary(x)
-        for block in self.blocks[:DEPTH]:
+        for block in self.blocks[: len(self.blocks)]:
             x = block(hidden_states=x, angles=angles, mask=mask)[0]
         return Output(self.head(self.norm(x)))
 
@@ -411,6 +411,14 @@ class Checkpointed(Base):
         return x
 
 
+class Deep(Masked):
+    """So many blocks that the preflight tries only some of them."""
+
+    def __init__(self):
+        super().__init__()
+        self.blocks.extend(RotaryBlock() for _ in range(6))
+
+
 class Looped(Base):
     def body(self, x):
         return super().body(super().body(x))
@@ -506,6 +514,7 @@ MODELS = {
     "encoder": Encoder,
     "translator": Translator,
     "masked": Masked,
+    "masked and deep": Deep,
     "skips": Skips,
     **{f"mixture by {way}": partial(Mixture, way) for way in ("sum", "list", "argument", "attribute")},
     **{f"checkpointed {way}": partial(Checkpointed, way) for way in ("each", "reentrant", "sequential", "all")},
@@ -540,7 +549,7 @@ def data(name):
     if name in ("vit", "pairs", "convolutions"):
         return [(image, number % 10) for number, image in enumerate(torch.randn(64, 3, 16, 16, generator=random))]
     rows = torch.randint(VOCABULARY, (64, LENGTH + 1), generator=random)
-    if name == "masked":  # The first micro-batch has no padding.
+    if name.startswith("masked"):  # The first micro-batch has no padding.
         return [row[: LENGTH + 1 - number // 2 * number % 5] for number, row in enumerate(rows)]
     return [((row[:-1], row[1:]) if name.startswith("nanogpt") else row[:-1], row[1:]) for row in rows]
 
@@ -555,7 +564,7 @@ def job(name: str = "nanogpt", steps: int = 4, evaluate: bool = False, **fields)
     return Job(
         model=MODELS[name],
         dataset=data(name),
-        collate=padded if name == "masked" else None,
+        collate=padded if name.startswith("masked") else None,
         loss=loss,
         optimizer=optimizer,
         global_batch=7,

@@ -5,6 +5,7 @@ import gc
 import traceback
 from collections import Counter
 from collections.abc import Callable, Sequence
+from dataclasses import dataclass
 from functools import partial
 from itertools import pairwise
 from typing import Any
@@ -53,6 +54,21 @@ class Pieces:
         return named_piece(Anatomy(hollow.model, outline.blocks), outline, index)
 
 
+@dataclass(frozen=True, repr=False, eq=False)
+class PieceBuilder:
+    pieces: Pieces
+    outline: Outline
+    index: int
+
+    def __call__(self) -> Piece:
+        return self.pieces.build(self.outline, self.index)
+
+    @property
+    def kind(self) -> str:
+        """Only a few layers of one kind need every check of the preflight."""
+        return self.outline.layers[self.index].kind or f"layer {self.index}"
+
+
 def named_piece(anatomy: Anatomy, outline: Outline, index: int) -> Piece:
     """Messages name a layer by its class."""
     block = outline.layers[index].block
@@ -65,7 +81,7 @@ def with_layers(job: Job, outline: Outline | None) -> Job:
     if outline is None:
         return job
     cut, pieces = copy.copy(job), Pieces(job)  # `dataclasses.replace` would check the job again.
-    layers = [partial(pieces.build, outline, index) for index in range(len(outline.layers))]
+    layers = [PieceBuilder(pieces, outline, index) for index in range(len(outline.layers))]
     vars(cut).update(model=None, blocks=None, layers=layers, tied=list(map(list, outline.tied)))
     return cut
 
@@ -187,6 +203,8 @@ class _Comparison:
         self._numbers = {key: number for number, (_, key) in enumerate(trial.keys(outline))}
         self._number = 0
         """Of the call that is due."""
+        self._kind = ""
+        """Of the latest layer."""
 
     def run(self) -> Outline:
         """Returns the outline with what only the layers can tell."""
@@ -201,7 +219,7 @@ class _Comparison:
                 inputs = self._run_twice(replace(self._outline, layers=tuple(layers)), index, inputs, first)
             if index < len(layers) - 1:
                 log, names = read_json(inputs[-1])
-                layers[index] = replace(layers[index], usual=(len(log), tuple(names)))
+                layers[index] = replace(layers[index], usual=(len(log), tuple(names)), kind=self._kind)
         return replace(self._outline, layers=tuple(layers), usual_log=tuple(log))
 
     def _run_twice(self, outline: Outline, index: int, inputs: Sequence[Any], first: int) -> Any:
@@ -212,11 +230,12 @@ class _Comparison:
         vars(piece)["_around_call"] = self._make
         for _ in range(2):
             self._number = first
-            given = tree_map_only(Tensor, _in_new_graph, inputs) if index else _first_inputs(self._model)
+            given = tree_map_only(Tensor, Tensor.clone, inputs) if index else _first_inputs(self._model)
             outputs = self._forward(self._model.in_precision(piece), given)
             is_last = index == len(outline.layers) - 1
             if is_last and (self._number != len(self._calls) - 1 or hashes_of(outputs) != self._calls[-1].results):
                 raise self._differs()
+        self._kind = piece.shortcut.kind() if piece.shortcut else ""
         return () if is_last else tree_map_only(Tensor, lambda t: t.detach().requires_grad_(t.requires_grad), outputs)
 
     def _forward(self, piece: Callable[..., Any], inputs: Sequence[Any]) -> Any:
@@ -243,7 +262,3 @@ class _Comparison:
     def _differs(self) -> Refused:
         reason = f"a layer by itself computes something else than the whole model. {_HIDDEN}"
         return cannot_cut(self._whole, reason, self._calls[min(self._number, len(self._calls) - 1)].line)
-
-
-def _in_new_graph(tensor: Tensor) -> Tensor:
-    return tensor.clone()

@@ -19,6 +19,8 @@ class Layer(msgspec.Struct, frozen=True):
     """False if the model's `forward` prepares the call of the block by more than its arguments."""
     usual: tuple[int, tuple[str, ...]] | None = None
     """For the first micro-batch: how long the log is after this layer, and the names of the values that it returns."""
+    kind: str = ""
+    """If its pass is only the call of one module: equal for layers that make that call alike."""
 
 
 class Outline(msgspec.Struct, frozen=True):

@@ -63,6 +63,7 @@ def _uses(model: nn.Module) -> dict[str, list[str]]:
 class Piece(nn.Module):
     compiled_call: CompiledCall | None = None
     """Set for `Job.compile`. Only the model's modules use it, since a replay cannot be one graph."""
+    shortcut: Shortcut | None = None
     _around_call: Callable[[str, Callable[[], Any]], Any] | None = None
     """For the preflight's comparison: makes each call of this layer, and is given its key."""
 
@@ -72,7 +73,6 @@ class Piece(nn.Module):
         self._anatomy, self._outline, self._index = anatomy, outline, index
         self._units = {path: model.get_submodule(path) for path in outline.units}
         self._weights = {path: anatomy.tensors_of(unit) & anatomy.parameters for path, unit in self._units.items()}
-        self._shortcut: Shortcut | None = None
         self._may_skip_replay = 0 < index < len(outline.layers) - 1 and outline.layers[index].may_skip_replay
         self._device_type = default_device().torch_device.type
         self._in_eval_mode = [module for module in model.modules() if model.training and not module.training]
@@ -97,7 +97,7 @@ class Piece(nn.Module):
 
     def forward(self, *inputs: Any) -> Any:
         state = self.training, torch.is_grad_enabled(), torch.is_autocast_enabled(self._device_type)
-        if (known := self._shortcut) is None or not known.applies(inputs, state):
+        if (known := self.shortcut) is None or not known.applies(inputs, state):
             return self._replay_and_learn(inputs, state)
         result = self._make(known.call, known.key, *known.arguments_for(inputs))
         if (outputs := known.outputs_for(inputs, result)) is not None:
@@ -114,7 +114,7 @@ class Piece(nn.Module):
             self.register_buffer(name, tensor, is_persistent(*self._anatomy.places[path][0]))
 
     def _replay_and_learn(self, inputs: Sequence[Any], state: tuple[bool, bool, bool]) -> Any:
-        self._shortcut, asked, made = None, times_asked(), list[tuple[Call, str, Any]]()
+        self.shortcut, asked, made = None, times_asked(), list[tuple[Call, str, Any]]()
         states = {state}
 
         def make(call: Call, key: str, *arguments: Any) -> Any:
@@ -131,7 +131,7 @@ class Piece(nn.Module):
             computed = (one for one in call.operands if id(one) not in given and (one.grad_fn or values.name_of(one)))
             is_replaceable = self._anatomy.written.intersection(map(self._anatomy.paths.get, map(id, call.operands)))
             if call.is_unit and not (call.left or is_replaceable) and next(computed, None) is None:
-                self._shortcut = Shortcut.of(*made[0], inputs, checked_outputs(outputs, ""), state)
+                self.shortcut = Shortcut.of(*made[0], inputs, checked_outputs(outputs, ""), state)
         return outputs
 
     def _run(self, inputs: Sequence[Any], make: Make) -> tuple[Any, Values]:

@@ -9,6 +9,7 @@ from torch import Tensor
 
 from unbroken.cutting.shell import Call
 from unbroken.cutting.values import PLAIN, tensors_in
+from unbroken.numerics.digests import digest
 from unbroken.torch_private import version_of
 
 _UNKNOWN = object()
@@ -57,6 +58,10 @@ class Shortcut:
         empty = Call(call.name, call.function, args, kwargs, [], is_unit=True, is_checkpointed=call.is_checkpointed)
         log, before = inputs[-1] if has_log(inputs) else None, [versions[id(one)] for one in constants]
         return Shortcut(log, state, empty, key, arguments, constants, before, form, found)
+
+    def kind(self) -> str:
+        places = [one for one in self.outputs if type(one) is int]
+        return digest(repr((self.arguments, [one.shape for one in self.constants], self.form, places)).encode())
 
     def applies(self, inputs: Sequence[Any], state: object) -> bool:
         if state != self.state or has_log(inputs) == (self.log is None):

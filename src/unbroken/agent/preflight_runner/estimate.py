@@ -15,6 +15,7 @@ from unbroken.agent.preflight_runner.code_pages import resident_code
 from unbroken.agent.preflight_runner.footprint import worker_footprint
 from unbroken.agent.preflight_runner.layer_probes import Probed, drop_layers
 from unbroken.agent.preflight_runner.subprocesses import CallLog, Limits
+from unbroken.cutting.finding import PieceBuilder
 from unbroken.errors import JobFailed
 from unbroken.job import Job
 from unbroken.numerics.job_file import JobFile
@@ -74,6 +75,8 @@ def _probe_each_kind(model: Model, flops: float | None) -> Iterator[Probed]:
 
 def _outline(builder: Callable[[], nn.Module]) -> str:
     """The modules and the weights that it makes. They are found without memory, if the builder allows that."""
+    if isinstance(builder, PieceBuilder):
+        return builder.kind
     with suppress(Exception), torch.device("meta"):
         library = library_of(builder)
         layer = library.skeleton_of(*builder.args) if library and isinstance(builder, partial) else builder()

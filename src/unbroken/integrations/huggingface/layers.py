@@ -227,7 +227,8 @@ def model_inputs(batch: Any) -> dict[str, Tensor]:
     if "input_ids" not in inputs or not inputs.keys() <= {*_INPUTS, *_BOUNDARIES}:
         raise Refused(
             "CausalLM takes a tensor of tokens, or a mapping with input_ids and any of attention_mask and "
-            f"position_ids, or a batch of TRL's for SFT or DPO. This batch has {', '.join(map(str, inputs))}. Leave the rest out in `collate`."
+            f"position_ids, or a batch of TRL's for SFT or DPO. This batch has {', '.join(map(str, inputs))}. "
+            "Leave the rest out in `collate`."
         )
     for name, value in inputs.items():
         if name in _INPUTS and (not isinstance(value, Tensor) or value.ndim < 2):

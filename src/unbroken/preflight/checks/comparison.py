@@ -37,7 +37,8 @@ def layer_groups(job: Job, surveys: Sequence[LayerSurvey], memory: int) -> list[
     for index, survey in enumerate(surveys):
         seen[survey.signature] += 1
         among_equals = [one.signature for one in surveys[max(index - 1, 0) : index + 2]] == [survey.signature] * 3
-        if seen[survey.signature] > FULL_PROBES and among_equals and not small and index not in tied:
+        is_needed = small or index in tied or survey.passes_a_log
+        if seen[survey.signature] > FULL_PROBES and among_equals and not is_needed:
             continue
         needed = survey.training_bytes
         if used + needed > memory:

@@ -184,7 +184,8 @@ def _probe(
         definition = msgspec.structs.replace(definition, compiled_hooks=definitions.hooks_by_place(model.layers[index]))
     if signature not in signatures:
         checks.warn_if_eager(model, index)
-    if only_measures or (keeps_second_input(signature, signatures) and types_of(first.outputs) == types_of(inputs)):
+    keeps_second = keeps_second_input(signature, signatures, second_inputs)
+    if only_measures or (keeps_second and types_of(first.outputs) == types_of(inputs)):
         second_outputs, second_digest = second_inputs, ""
     else:
         second_outputs, second_digest = forward_second_micro_batch(model, index, second_inputs)

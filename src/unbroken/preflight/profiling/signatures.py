@@ -5,6 +5,9 @@ from types import FunctionType
 
 from torch import Tensor, nn
 
+from unbroken.cutting.finding import PieceBuilder
+from unbroken.cutting.piece import Piece
+from unbroken.cutting.shortcut import has_log
 from unbroken.numerics.digests import digest
 from unbroken.numerics.model import Model
 from unbroken.numerics.state import SCALARS
@@ -24,13 +27,15 @@ def is_repeat(signature: str, earlier: list[str]) -> bool:
     return earlier[-FULL_PROBES:] == [signature] * FULL_PROBES or earlier.count(signature) >= FULL_PROBES
 
 
-def keeps_second_input(signature: str, earlier: list[str]) -> bool:
-    """Later layers can take any second input, and this one's is already the output of a layer like it."""
-    return is_repeat(signature, earlier) and earlier[-1] == signature
+def keeps_second_input(signature: str, earlier: list[str], second: Tensors) -> bool:
+    """Later layers can take any second input without a log, and this one's is already the output of a layer like it."""
+    return is_repeat(signature, earlier) and earlier[-1] == signature and not has_log(second)
 
 
 def builder_signature(builder: object) -> str:
     """Equal for builders that run the same code on the same arguments."""
+    if isinstance(builder, PieceBuilder):
+        return builder.kind
     if isinstance(builder, FunctionType):
         return repr((builder.__code__, builder.__defaults__, builder.__kwdefaults__, builder.__closure__))
     return repr(builder) if isinstance(builder, partial) else str(id(builder))
@@ -43,11 +48,14 @@ def layer_signature(model: Model, index: int, inputs: Tensors) -> str:
     builder, ignored = model.job.layers[index], tuple[str, ...]()
     if is_library_s and library_of(builder):
         builder, ignored = type(layer), _POSITIONS
+    own = list(layer.modules())
+    if isinstance(layer, Piece):
+        own, ignored = own[1:], _POSITIONS
     states = list(model.layer_states.values())
     weights = [[type_of(t) for t in (state.parameters | state.buffers()).values()] for state in states]
     modules = [  # One builder may make different layers, by a random draw for example.
         (type(module), [item for item in vars(module).items() if type(item[1]) in SCALARS and item[0] not in ignored])
-        for module in layer.modules()
+        for module in own
     ]
     parts = builder_signature(builder), modules, at_ends, types_of(inputs), weights, describe_optimizer(states)
     return digest(repr(parts).encode())

@@ -7,6 +7,8 @@ from collections.abc import Sequence
 
 import msgspec
 
+from unbroken.cutting.piece import Piece
+from unbroken.cutting.shortcut import has_log
 from unbroken.data.job_reads import noting_reads
 from unbroken.data.modules import is_own_module
 from unbroken.numerics.digests import digest
@@ -55,6 +57,8 @@ class LayerSurvey(msgspec.Struct, frozen=True):
     forward_seconds: float
     late: LateTexts
     sparse_dims: dict[str, int] = {}
+    passes_a_log: bool = False
+    """If so, the next layer can take no other layer's outputs in the place of this one's."""
 
     @property
     def training_bytes(self) -> int:
@@ -110,7 +114,7 @@ def survey_layer(model: Model, index: int, inputs: Activations, earlier: list[st
     note_logged_variables(model, passes, lambda: forward_first_micro_batch(model, index, inputs[0]))
     passes = passes._replace(variables=of_builder.variables | passes.variables)
     passes.constants.update(of_builder.constants)
-    if keeps_second_input(signature, earlier) and types_of(first) == types_of(inputs[0]):
+    if keeps_second_input(signature, earlier, inputs[1]) and types_of(first) == types_of(inputs[0]):
         second = inputs[1]
     else:
         second = forward_second_micro_batch(model, index, inputs[1])[0]
@@ -134,5 +138,6 @@ def survey_layer(model: Model, index: int, inputs: Activations, earlier: list[st
         output=sum(t.nbytes for t in first if t is not None),
         forward_seconds=forward_seconds,
         late=collect_late(model.job, used, read, passes),
+        passes_a_log=isinstance(model.layers[index], Piece) and has_log(second),
     )
     return survey, (first, second)
