@@ -54,7 +54,7 @@ def load_export(model: nn.Module, folder: str | os.PathLike[str]) -> None:
     ]:
         raise Refused(
             f"The export in {folder} does not fit this model: it {problems[0]}. "
-            "Pass what the job's `model` builds, or an nn.Sequential of its `layers`."
+            "Pass an nn.Sequential of the job's `layers`, or what its `model` builds."
         )
     for name, tensor in trained.items():
         held[name].detach().copy_(tensor)
