@@ -132,6 +132,7 @@ class Coordinator:
         """A failed spot check that a host has marked in the store."""
         self._clock, self._reading = Stopwatch(config.deadline), math.inf
         self._checked_at = self._plan_at = self._warned_timeout = 0.0
+        self._left_computing: set[str] = set()
         self._inherited_from = m.SequenceNumber(0, 0)
         """The latest command of an earlier coordinator that a worker has reported. Its layout is the one inherited."""
 
@@ -194,6 +195,7 @@ class Coordinator:
         if self.ended or now - self._checked_at < interval:
             return
         self._checked_at = now
+        self._lets_workers_compute()
         self._detect_failures(unread)
         self.check_stop()
         if isinstance(self.command, m.Work) and self.command.compute and now >= self._plan_at:
@@ -463,7 +465,10 @@ class Coordinator:
         self.checkpointing.hear(worker, writing, cannot_write)
 
     def _hear_member(self, worker: str, report: m.Report) -> None:
-        if report.seq != self.round.command.seq:
+        is_computing = report.answer is None and 0 < report.seq.generation < self.config.generation
+        if is_computing and self.round.generation == self.config.generation + 1 and self._lets_workers_compute():
+            self._left_computing.add(worker)
+        elif report.seq != self.round.command.seq:
             self.membership.lags(worker)
             self.out.send([worker], self.command)
         repeated = self.round.is_quiesce and worker not in self.round.unanswered
@@ -476,6 +481,14 @@ class Coordinator:
                 self.commit.quiesce()
         if self.round.take_answer(report, self.commit.state.step) and isinstance(report.answer, m.Inventory):
             self._take_inventory(report, report.answer)
+
+    def _lets_workers_compute(self) -> bool:
+        """Once it no longer does, it sends the first quiesce to those that it has left computing."""
+        lets = self.round.is_quiesce and self.rendezvous.lets_workers_compute()
+        if self._left_computing and not lets:
+            self.out.send(self._left_computing & self.round.unanswered, self.command)
+            self._left_computing = set()
+        return lets
 
     def _take_inventory(self, report: m.Report, inventory: m.Inventory) -> None:
         """A new coordinator has no log of its own to read. It learns the run's past from the answers to `Quiesce`."""

@@ -21,6 +21,8 @@ _STRAGGLERS = 0.25
 """Deadlines to wait for the last few workers, when the rest hold the whole state."""
 _LONG_SILENCE = 0.4
 """Deadlines. A worker that was missed for so long while others were seen is not just slow to find this coordinator."""
+_MISSED = 0.3
+"""Deadlines. A large run's layout does not wait for a worker that the watchers have missed for so long."""
 _MOST_OF_A_DEADLINE, _LAST_MOMENT, _TOO_LATE = 0.6, 0.94, 1.1
 """Deadlines since a worker's last sighting. An eviction that is late already may as well wait for its worker."""
 _UNWATCHED_WAIT, _UNWATCHED_WAIT_IF_LARGE = 0.3, 0.5
@@ -158,6 +160,16 @@ class Rendezvous:
 
     # The wait before a layout.
 
+    def lets_workers_compute(self) -> bool:
+        """Whether the first quiesce should not stop the workers yet, since most others have yet to find it.
+
+        Through relays that takes a second, and the first worker that stops holds up its whole pipeline.
+        """
+        membership = self._membership
+        if not self.had_relays or membership.now > _STRAGGLERS * self._config.deadline:
+            return False
+        return not self._has_sightings or len(membership.awaited) > _FEW * len(membership.live)
+
     def paused(self, state_is_held: bool) -> None:
         """Waits anew if state is missing, since its holders may return together, and first arrivals are seldom all."""
         self._gathering = not state_is_held
@@ -166,8 +178,12 @@ class Rendezvous:
         """`layout` is the run's last. `state_is_held` says that `members` hold every layer state between them."""
         now = self._membership.now
         waited = now - (self._last_arrival if layout is None else self.last_return)
-        if self._gathering and layout is not None and waited < self._large_run_patience(members, layout):
-            return True
+        if self._gathering and layout is not None and self._membership.is_large_run:
+            missing = set(layout.workers) - members
+            if waited < self._large_run_patience(missing, layout):
+                return True
+            if state_is_held and all(map(self._is_missed, missing)):
+                self._gathering = False
         is_due = now - self._frozen_seconds + self._config.vacancy >= SILENCE * self._config.deadline
         if self._in_a_hurry and layout is not None and is_due and waited > DISCOVERY_SECONDS:
             self._gathering = False
@@ -176,15 +192,9 @@ class Rendezvous:
         return self._gathering
 
     def awaits_evictions(self, layout: Layout | None, state_is_held: bool) -> bool:
-        """Whether the next layout must wait until the awaited workers have reported or are evicted.
-
-        They may hold the missing state. And planning a large run's layout takes so long that it would delay evictions.
-        """
-        if self._membership.is_large_run and self._membership.awaited and self._membership.now < self._config.deadline:
-            return True
-        return (
-            not state_is_held and layout is not None and not self._membership.awaited.keys().isdisjoint(layout.workers)
-        )
+        """Whether awaited workers may hold missing state. The next layout then waits for their reports or evictions."""
+        awaited = self._membership.awaited.keys()
+        return not state_is_held and layout is not None and not awaited.isdisjoint(layout.workers)
 
     def _patience(self, members: Set[str], layout: Layout | None, state_is_held: bool) -> float:
         """Seconds to wait after the last arrival."""
@@ -223,9 +233,15 @@ class Rendezvous:
         step = profile.order.micro_batches * sum(layer.seconds for layer in profile.layers) / workers
         return max(settle, min(settle * workers / _MANY_WORKERS, _MISSED_STEPS * step / workers))
 
-    def _large_run_patience(self, members: Set[str], layout: Layout) -> float:
+    def _large_run_patience(self, missing: Set[str], layout: Layout) -> float:
         """A large run's hosts look for the coordinator in turns, and some connect only after seconds."""
-        if not self._membership.is_large_run or not (missing := set(layout.workers) - members):
-            return 0
-        many = len(missing) > _FEW * len(layout.workers)
-        return self._config.deadline * (1 if many else _STRAGGLERS)
+        if len(missing) > _FEW * len(layout.workers):
+            return self._config.deadline
+        return 0 if all(map(self._is_missed, missing)) else _STRAGGLERS * self._config.deadline
+
+    def _is_missed(self, worker: str) -> bool:
+        """Whether the worker has been evicted, or the watchers see others and not this one."""
+        membership = self._membership
+        if worker not in membership.awaited:
+            return worker in membership.sightings.gone
+        return membership.watched_at - membership.deadline_began(worker) > _MISSED * self._config.deadline

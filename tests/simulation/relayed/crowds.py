@@ -105,10 +105,15 @@ class Crowd(Script):
 
     _relayed_run = _Run
 
-    def __init__(self, hosts: int, seed: int = 0, speed: float = 1.0, workers: int = 1, fan_in: int = FAN_IN) -> None:
-        """Every core has that `speed`, and every further host so many `workers`."""
-        shape, changes = Shape(4, False, hosts * workers), {"cadence": Cadence(50), "shortest_sleep": _STEP_SECONDS / 2}
-        changes["fan_in"] = fan_in
+    def __init__(
+        self, hosts: int, seed: int = 0, speed: float = 1.0, workers: int = 1, fan_in: int = FAN_IN, quota: int = 1
+    ) -> None:
+        """Every core has that `speed`, and every further host so many `workers`.
+
+        With a `quota` of micro-batches for each, the simulation is slower, but a worker can stop within a step.
+        """
+        shape, changes = Shape(4, False, hosts * workers * quota), {"cadence": Cadence(50), "fan_in": fan_in}
+        changes["shortest_sleep"] = _STEP_SECONDS / 2 / quota
         whole = scenario((workers,) * hosts, shape, LayoutConfig(1, 1), _STEP_SECONDS, **changes)
         super().__init__(
             scenario((0, 0), shape, LayoutConfig(1, 1), time_scale=whole.time_scale, **changes), seed, True
