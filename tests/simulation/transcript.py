@@ -16,7 +16,8 @@ def describe(thing: object) -> str:
             return f"{describe(message)} -> {_few(workers)}"
         case m.Quiesce():
             decided = [f"step {d.result.step} of {describe(d.voted_seq)}" for d in thing.decisions]
-            return f"Quiesce {describe(thing.seq)}{_listed('decided', decided)}{_listed('discard', thing.discard)}"
+            head = f"Quiesce {describe(thing.seq)}" + " with a forecast" * bool(thing.forecast)
+            return f"{head}{_listed('decided', decided)}{_listed('discard', thing.discard)}"
         case m.Assign():
             kept = _listed("repair, kept by", sorted(thing.repair.resuming)) if thing.repair else ""
             dp_groups = " | ".join(map(_few, thing.layout.dp_groups))

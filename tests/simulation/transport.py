@@ -33,6 +33,8 @@ class Transport:
         self._heard: dict[str, float] = {}
         self._connected_at = -DEADLINE
         self._held_up: list[tuple[Worker, Key, Message]] = []
+        self._ahead: dict[Key, Message] = {}
+        """Messages of the next generation."""
 
     # The interface of the real transport, for the training thread.
 
@@ -95,7 +97,8 @@ class Transport:
 
     def begin(self, generation: int) -> None:
         if generation != self.generation:
-            self.generation, self.messages, self.lost, self._held_up = generation, {}, "", []
+            self.messages = self._ahead if generation == self.generation + 1 else {}
+            self.generation, self._ahead, self.lost, self._held_up = generation, {}, "", []
 
     def ping(self, now: float) -> None:
         heard, held_up, self._held_up = self._heard, self._held_up, []
@@ -118,6 +121,8 @@ class Transport:
         elif receiver.transport.generation == self.generation and not receiver.transport.lost:
             receiver.transport.messages[key] = message
             receiver.training.wake()
+        elif receiver.transport.generation == self.generation - 1:
+            receiver.transport._ahead[key] = message
 
     def _is_pinged_by(self, peer: "Worker") -> bool:
         reaches, me = self._network.reaches, self._worker

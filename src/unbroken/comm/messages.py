@@ -290,6 +290,11 @@ class Quiesce(_Message, frozen=True, omit_defaults=True):
     blame: BlameRecord = BlameRecord()
     undo: int = 0
     """If not 0, a worker that has made this step's update goes back to its copy of the state before."""
+    forecast: "Assign | None" = None
+    """A promise that the next command is this `Assign`, but with the hashes, or else another `Quiesce`.
+
+    It only adds newcomers. So a worker that applies the decision may take its place and compute on, without waiting.
+    """
 
 
 class Transfer(msgspec.Struct, frozen=True, array_like=True):

@@ -119,6 +119,8 @@ class Transport:
             self._shared = Receiver(network.folder, me) if network.folder else None
         self._early: dict[tuple[str, int], tuple[_Piece, list[Any]]] = {}
         """By sender and number: pieces from shared memory that have overtaken earlier ones sent through a socket."""
+        self._ahead: dict[tuple[str, int], tuple[_Piece, list[Any]]] = {}
+        """Likewise, pieces of the next generation, from peers that have had its command sooner."""
         self.generation = 0
         self.checks = 0
         """Counts the calls of `check`. Every wait of the training thread makes them."""
@@ -304,9 +306,12 @@ class Transport:
         """Drops the messages of earlier generations, and makes the training thread abandon its wait."""
         if generation != self.generation:
             with self._lock:
-                self.generation, self.lost_from = generation, ""
-                for records in (self._messages, self._pieces, self._early, self._sent, self._received):
+                self._early = self._ahead if generation == self.generation + 1 else {}
+                self.generation, self.lost_from, self._ahead = generation, "", {}
+                for records in (self._messages, self._pieces, self._sent, self._received):
                     records.clear()
+                for sender in {sender for sender, _ in self._early}:
+                    self._handle_early(sender)
                 self._wake()
 
     def receive(self, now: float) -> None:
@@ -395,6 +400,7 @@ class Transport:
                 if head.generation == self.generation:
                     self._early[head.sender, head.sent] = head, data
                     self._handle_early(head.sender)
+                self._keep_if_ahead(head, data)
         for header, frame in records:
             if isinstance(head := self._decode(header), _Parcel):
                 self._heard[head.sender] = self._now
@@ -402,6 +408,11 @@ class Transport:
             elif head:
                 self._handle(head, [frame])
                 self._handle_early(head.sender)
+                self._keep_if_ahead(head, [frame])
+
+    def _keep_if_ahead(self, head: _Ping | _Piece, data: list[Any]) -> None:
+        if head.generation == self.generation + 1 and isinstance(head, _Piece):
+            self._ahead[head.sender, head.sent] = head, data
 
     def _decode(self, header: Any) -> _Head | None:
         """None for junk, and for another worker's message. Its receiver then reports the sender as unreachable."""

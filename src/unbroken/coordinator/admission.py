@@ -1,7 +1,8 @@
 """When and how newcomers join a run that is training.
 
-Joining needs a quiesce, which stops every worker, and in a large run one more worker adds very little. So newcomers
-catch up in the background as learners where they can, and those that come together join together.
+Joining needs a quiesce, and in a large run one more worker adds very little. So newcomers catch up in the background as
+learners where they can, and those that come together join together. If they only add to the layout, the quiesce
+forecasts the new one, and the members compute on while the coordinator confirms it.
 """
 
 from collections.abc import Set
@@ -12,6 +13,7 @@ from unbroken.coordinator.catch_up import CatchUpTracker
 from unbroken.coordinator.effects import EffectQueue
 from unbroken.coordinator.membership import Membership
 from unbroken.coordinator.recovery import Recovery
+from unbroken.coordinator.repair import moves_nobody
 from unbroken.plan.costs import quiesce_seconds
 from unbroken.plan.layout import Layout
 from unbroken.preflight.profile import JobProfile
@@ -82,7 +84,8 @@ class Admission:
     def wants_quiesce(self, members: Set[str], agreed_step: int) -> bool:
         """Whether to quiesce at the end of this step, for newcomers or for a better layout."""
         balancer, catch_up = self._balancer, self._catch_up
-        self._direct |= catch_up.quick_snapshots(_SNAPSHOT_WAIT * balancer.step_seconds)
+        if not self._membership.is_large_run:  # There, too many would wait for too little.
+            self._direct |= catch_up.quick_snapshots(_SNAPSHOT_WAIT * balancer.step_seconds)
         outsiders, lagging, fed = self._outsiders(members), catch_up.lagging(agreed_step), catch_up.being_fed()
         coming = ((outsiders & (catch_up.building() | lagging)) | (outsiders - balancer.planned_for)) - self._direct
         proposed = balancer.proposal.workers if balancer.proposal else ()
@@ -100,6 +103,17 @@ class Admission:
         almost_ready = layout_changes and catch_up.any_behind(agreed_step) and not catch_up.lagging(agreed_step)
         self.learners_joining = almost_ready or catch_up.is_out_of_room(agreed_step)
         return self.learners_joining
+
+    def forecast(self, members: Set[str], agreed_step: int) -> tuple[Layout, tuple[m.Transfer, ...]] | None:
+        """The layout after a quiesce at the end of this step, and its transfers, if only learners would be added."""
+        present, future = self._balancer.layout, self._balancer.proposal
+        if not (present and future and members < set(future.workers) and moves_nobody(present, future)):
+            return None
+        newcomers = set(future.workers) - members
+        if self._direct or not newcomers <= self._outsiders(members):
+            return None
+        transfers = self._catch_up.last_updates(newcomers, agreed_step)
+        return (future, transfers) if transfers else None
 
     def admit(self, members: Set[str], step: int) -> set[str]:
         """A quiesce begins, which ends all learning. Returns the newcomers that take part in it."""

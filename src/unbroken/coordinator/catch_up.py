@@ -221,6 +221,13 @@ class CatchUpTracker:
         """The learners that are being sent state. One that is still building its layers costs its senders nothing."""
         return [learner.peer.id for learner in self._fed()]
 
+    def last_updates(self, workers: Set[str], step: int) -> tuple[m.Transfer, ...] | None:
+        """What these learners need to join after the step that follows `step`. None unless all have reached `step`."""
+        if not all(worker in self.learners and self.learners[worker].reached == step for worker in workers):
+            return None
+        senders = ((worker, self.learners[worker].senders) for worker in sorted(workers))
+        return tuple(m.Transfer(name, sender, worker, 1) for worker, own in senders for name, sender in own.items())
+
     def building(self) -> set[str]:
         return {w for w, learner in self.learners.items() if learner.snapshot_step is None and not learner.answered}
 

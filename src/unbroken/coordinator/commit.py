@@ -1,6 +1,7 @@
 """The commit protocol. Each generation begins with three commands, and any fault starts the next generation.
 
     Quiesce   Workers stop, apply the step if it was decided, and report their state hashes. A pause is a long quiesce.
+              If it forecasts the `Assign`, they go on at once, and the coordinator must keep to that or quiesce again.
     Assign    Workers take their places in a layout, and load the layer states that they lack. If no survivor
               moves, each begins the step as soon as it has loaded, and waits for no other.
     Work      Repeats for each step. Every worker computes the step and votes. When all votes are in, the coordinator
@@ -259,9 +260,29 @@ class CommitProtocol:
         decision = self.log.decide(self._new_decision(result, log_updates, alone))
         self.catch_up.decided(decision)
         if quiesces:
-            self.quiesce()  # A `Quiesce` carries the decision too.
+            self.quiesce(forecast=self._forecast(decision.result))  # A `Quiesce` carries the decision too.
         else:
             self._work(decision)
+
+    def _forecast(self, result: StepResult) -> m.Assign | None:
+        """The `Assign` that should follow the quiesce at the end of this step, if it would allow a head start."""
+        is_plain = self._only_computing_follows(result.step) and not self.checkpointing.is_due(result.step)
+        if not is_plain or not (plan := self.admission.forecast(self.round.members, self.state.step)):
+            return None
+        layout, transfers = plan
+        return m.Assign(
+            m.SequenceNumber(self.round.next_generation().generation, 1),
+            m.RecentHistory(),
+            layout,
+            addresses={worker: self.membership.live[worker].peer.address for worker in layout.workers},
+            step=result.step,
+            digests={},
+            transfers=transfers,
+            results=(result,),
+            checks_all=self.recovery.checks_all(),
+            head_start=True,
+            force_zeromq=self.recovery.failures.groups_given_up,
+        )
 
     def _new_decision(
         self, result: StepResult, log_updates: tuple[str, ...], alone: tuple[events.LoneSteps, ...]
@@ -373,7 +394,9 @@ class CommitProtocol:
 
     # Quiesce: stop, and find the state to continue from.
 
-    def quiesce(self, writers: dict[str, tuple[str, ...]] | None = None, undo: int = 0) -> None:
+    def quiesce(
+        self, writers: dict[str, tuple[str, ...]] | None = None, undo: int = 0, forecast: m.Assign | None = None
+    ) -> None:
         """Starts the next generation. `Quiesce` describes the arguments."""
         self.round.members |= self.admission.admit(self.round.members, self.state.step)
         command = m.Quiesce(
@@ -386,6 +409,7 @@ class CommitProtocol:
             writers=writers or {},
             blame=self.recovery.blame.record(self.out.wall),
             undo=undo,
+            forecast=forecast,
         )
         self.round.start(command, Phase.QUIESCING)
 
@@ -605,6 +629,11 @@ class CommitProtocol:
         assert state.step >= self.log.saved, "the run never goes behind a checkpoint that it has reported"
         assert members.issuperset(layout.workers), "only a worker that has stopped gets a place"
         transfers, results = self.catch_up.transfers(layout, state, reports, self.recovery.restore.readers)
+        if forecast := self.round.forecast:
+            if repair or not held or not self._has_come_true(forecast, layout, state.step, transfers):
+                self.recovery.forbid_repair()  # The passes since the quiesce may rest on a state that was dropped.
+                return self.quiesce()
+            transfers = forecast.transfers
         self.round.members = {*layout.workers, *(transfer.sender for transfer in transfers)}
         left_out = set(previous.workers if previous else ()) - set(layout.workers)
         self.recovery.loops.began_loading(self.round.generation)
@@ -624,7 +653,7 @@ class CommitProtocol:
             results=results,
             checks_all=checks_all,
             crowding=max(newcomers.values(), default=0),
-            head_start=held is not None and self._allows_head_start(layout),
+            head_start=held is not None and (forecast is not None or self._allows_head_start(layout)),
             absent=self.membership.absent(),
             force_zeromq=self.recovery.failures.groups_given_up,
             open_checks=self.open_checks.current(),
@@ -632,16 +661,27 @@ class CommitProtocol:
         )
         return self.round.start(command, Phase.LOADING)
 
+    def _has_come_true(self, forecast: m.Assign, layout: Layout, step: int, transfers: Iterable[m.Transfer]) -> bool:
+        """Any holder of an update will do as its sender."""
+        terms = layout, step, self.recovery.checks_all(), self.recovery.failures.groups_given_up
+        if terms != (forecast.layout, forecast.step, forecast.checks_all, forecast.force_zeromq):
+            return False
+        needed, sent = (
+            {(t.layer_state, t.receiver, t.updates) for t in own} for own in (transfers, forecast.transfers)
+        )
+        inventories = self.round.inventories()
+        were_kept = ((step, t.layer_state) in inventories[t.sender].logged_updates for t in forecast.transfers)
+        return needed == sent and all(were_kept)
+
     def _allows_head_start(self, layout: Layout) -> bool:
         """A worker that computes frees the state which it has handed over. That must wait until all have loaded."""
         previous = self.balancer.layout
         if not (self.laid_out and previous and self.round.members == set(layout.workers)):
             return False
-        is_plain = self._only_computing_is_next() and not self.checkpointing.is_due(self.state.step)
+        is_plain = self._only_computing_follows(self.state.step) and not self.checkpointing.is_due(self.state.step)
         return is_plain and moves_nobody(previous, layout)
 
-    def _only_computing_is_next(self) -> bool:
-        step = self.state.step
+    def _only_computing_follows(self, step: int) -> bool:
         is_last = step >= self.config.profile.steps or self.stop.is_asked or self.stop.ends_training()
         must_save = self._waits_for_checkpoint(step)
         is_unusual = self.evaluations.is_due(step) or self.counter.input_disputes.of(step + 1) is not None
@@ -664,7 +704,7 @@ class CommitProtocol:
         assert agreement.state and agreement.state.step == command.step
         self._put_in_force(command, agreement.state)
         if command.head_start:
-            return self._work(None, has_begun=True) if self._only_computing_is_next() else self.quiesce()
+            return self._work(None, has_begun=True) if self._only_computing_follows(command.step) else self.quiesce()
         if self._awaits_kills():
             return self.round.start(m.Work(self.round.next_seq(), self.log.history()), Phase.AWAITING_KILLS)
         return self._work(None)

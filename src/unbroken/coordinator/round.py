@@ -48,6 +48,11 @@ class Round:
         return self.command.decision if isinstance(self.command, m.Work) else None
 
     @property
+    def forecast(self) -> m.Assign | None:
+        """The only `Assign` that may follow this round's quiesce, if that has promised one."""
+        return self.command.forecast if isinstance(self.command, m.Quiesce) else None
+
+    @property
     def has_news(self) -> bool:
         """Whether all answers are in, or all hashes of an update that has yet to be agreed."""
         return not self.unanswered or (bool(self.applied) and not self.unapplied)

@@ -115,7 +115,8 @@ class LayoutLoader:
         for transfer in self._outgoing:
             for step in range(last - transfer.updates + 1, last + 1):
                 name = transfer.layer_state
-                self._transfer.send_update(name, transfer.receiver, step, log.updates[step, name])
+                if update := log.updates.get((step, name)):  # Only a forecast can be wrong about that.
+                    self._transfer.send_update(name, transfer.receiver, step, update)
 
     def _load(self, missing: list[str], reader: CheckpointReader) -> None:
         """What peers hold comes first, since a peer that is short of memory waits until it is rid of it."""

@@ -5,7 +5,7 @@ report. `Apply`, `Stop` and `Snapshot` always run to their end, so an update is 
 abandoned when their generation ends.
 """
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from unbroken.comm import messages as m
 from unbroken.events import Stepped
@@ -47,6 +47,13 @@ class Load(Task):
     """Take a place in a new layout."""
 
     command: m.Assign
+
+
+@dataclass(frozen=True, eq=False)
+class LoadEarly(Task):
+    """Take a place in the layout that a quiesce has forecast, with the state that the worker holds."""
+
+    forecast: m.Assign
 
 
 @dataclass(frozen=True, eq=False)
@@ -120,6 +127,12 @@ class HeldState:
     layout: Layout | None
 
 
+def _is_as_promised(task: Task, begun: Task) -> bool:
+    if isinstance(task, Load) and isinstance(begun, LoadEarly):
+        return task.command.layout == begun.forecast.layout and task.command.head_start
+    return vars(task) == vars(begun)
+
+
 class WorkerProtocol:
     def __init__(self, peer: m.Peer, takes_head_starts: bool = False) -> None:
         """`takes_head_starts` says that the backend can send to a worker that has not loaded its layout yet."""
@@ -159,9 +172,8 @@ class WorkerProtocol:
         self._is_vetted = False
         """Whether it has trained under a coordinator that had read the ledger, with no mismatch or loss since."""
         self._takes_head_starts = takes_head_starts
-        self._head_start: Compute | None = None
-        """A task that was begun before its command came. Nothing of it is reported, or applied, until that comes."""
-        self._early_outcome: Outcome | None = None
+        self._head_starts: dict[Task, Outcome | None] = {}
+        """Tasks that were begun before their commands came. Nothing of one is reported, or applied, until then."""
         self._fed: set[str] = set()
         """The learners whose snapshots have had their task in this generation."""
 
@@ -205,8 +217,8 @@ class WorkerProtocol:
         reported = self._writing is not None and self._writing.seq == task.seq  # The writer's thread may come first.
         if isinstance(task, Snapshot) and outcome.state_hashes.digests and not outcome.problem and not reported:
             self.wrote(m.Writing(task.seq))
-        if task is self._head_start:
-            self._early_outcome = outcome
+        if task in self._head_starts:
+            self._head_starts[task] = outcome
         if task is not self._last_task:
             return
         if self._quiescing:
@@ -306,19 +318,21 @@ class WorkerProtocol:
         )
 
     def _with_head_start(self, command: m.Command, tasks: list[Task]) -> list[Task]:
-        """Adds the first step to the tasks of an `Assign` that allows it. The `Work` for that step then adopts it."""
-        begun, outcome = self._head_start, self._early_outcome
-        self._head_start = self._early_outcome = None
-        if isinstance(command, m.Assign) and command.head_start and self._takes_head_starts:
-            self._head_start = Compute(m.SequenceNumber(self.seq.generation, self.seq.number + 1), rescale=False)
-            return [*tasks, self._head_start]
-        if begun and begun.seq == command.seq:
-            assert [vars(task) for task in tasks] == [vars(begun)], "the coordinator keeps its promise"
+        """Adds the tasks of the commands that this one promises. Each of those commands then adopts its task."""
+        if begun := next((task for task in self._head_starts if task.seq == command.seq), None):
+            assert len(tasks) == 1 and _is_as_promised(tasks[0], begun), "the coordinator keeps its promise"
             self._last_task = begun
-            if outcome:
-                self.finished(begun, outcome)
+            if outcome := self._head_starts.pop(begun):
+                self.finished(begun, replace(outcome, state_hashes=self._state_hashes))  # A later task may have ended.
             return []
-        return tasks
+        early: list[Task] = []
+        if isinstance(command, m.Quiesce) and command.forecast and isinstance(tasks[0], Apply):
+            command = command.forecast
+            early.append(LoadEarly(command.seq, command))
+        if isinstance(command, m.Assign) and command.head_start:
+            early.append(Compute(m.SequenceNumber(command.seq.generation, command.seq.number + 1), rescale=False))
+        self._head_starts = dict.fromkeys(early if self._takes_head_starts else ())
+        return [*tasks, *self._head_starts]
 
     def _tasks(self, command: m.Command, previous: m.SequenceNumber) -> list[Task]:
         seq = command.seq

@@ -32,6 +32,7 @@ from unbroken.worker.protocol import (
     CatchUp,
     Compute,
     Load,
+    LoadEarly,
     Outcome,
     SendSnapshots,
     SendUpdates,
@@ -152,6 +153,8 @@ class Trainer:
                 self.replica.verify()
             case Load():
                 self._load(task.command)
+            case LoadEarly():
+                self._load_early(task.forecast)
             case SendSnapshots():
                 self._send_snapshots()
             case SendUpdates() if self.stage:
@@ -298,6 +301,17 @@ class Trainer:
         loader = LayoutLoader(command, replica, transport, self.settings.memory)
         if held.step != command.step or held.digests.keys() != set(replica.profile.layer_states(loader.layers)):
             self.writer.stop_copying()
+        self._take_place(command, loader)
+
+    def _load_early(self, forecast: m.Assign) -> None:
+        """Keeps this worker's state as it is. The replicas have yet to agree on it, as at the start of any step."""
+        held = self.replica.state_hashes
+        if held.step == forecast.step and held.digests:  # Otherwise the update has failed.
+            self.replica.attempt, command = None, replace(forecast, digests=held.digests)
+            self._take_place(command, LayoutLoader(command, self.replica, self.transport, self.settings.memory))
+
+    def _take_place(self, command: m.Assign, loader: LayoutLoader) -> None:
+        replica, transport, generation = self.replica, self.transport, command.seq.generation
         loader.run(self.reader, self.writer, self.trace)
         self.data.ignore_other_files()
         if command.force_zeromq or not loader.layers:

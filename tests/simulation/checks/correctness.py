@@ -68,6 +68,7 @@ class Checks:
         self._needed: set[str] = set()
         self._voters: dict[m.SequenceNumber, set[str]] = defaultdict(set)
         self._commands: dict[int, m.Assign] = {}
+        self._forecasts: dict[int, m.Assign] = {}
         self._caught_up_learners: set[str] = set()
         self._checksums: dict[m.SequenceNumber, int] = defaultdict(int)
         self._decided: set[m.SequenceNumber] = set()
@@ -116,6 +117,8 @@ class Checks:
         elif isinstance(effect, Send) and isinstance(command := effect.message, m.Quiesce | m.Work):
             for decision in command.decisions if isinstance(command, m.Quiesce) else filter(None, [command.decision]):
                 self._decision(decision)
+            if isinstance(command, m.Quiesce) and command.forecast:
+                self._forecasts[command.seq.generation] = command.forecast
         elif isinstance(effect, Send) and isinstance(effect.message, m.Assign):
             self._paths["restore with more readers"] += leader.machine.recovery.restore.readers > 1
             self._assigned(effect.message)
@@ -139,6 +142,7 @@ class Checks:
             return
         self._commands[generation], self.placed[generation] = command, set(layout.workers)
         self._losses.assigned(layout)
+        paths["forecast came true"] += generation in self._forecasts
         paths[f"layout: {layout.schedule}"] += 1
         paths["layout with quotas by speed"] += any(max(quotas) - min(quotas) > 1 for quotas in layout.quotas)
         takers = {move.receiver for move in command.transfers}
@@ -148,7 +152,7 @@ class Checks:
         if command.repair:
             offers = [offer for offer in self.offers[generation].values() if offer.done]
             kept = self.offers[generation][min(command.repair.resuming)]
-            earlier = self._commands[kept.generation]
+            earlier = self._commands.get(kept.generation) or self._forecasts[kept.generation]
             paths["repair"] += 1
             paths["repair offered work of two generations"] += (
                 len({o.generation for o in offers if o.step == kept.step}) > 1
