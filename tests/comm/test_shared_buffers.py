@@ -80,6 +80,22 @@ def test_messages_keep_their_order_across_both_paths(network: Network) -> None:
     assert all(torch.equal(got, sent) for (_, got), sent in zip(arrived, tensors, strict=True))
 
 
+@pytest.mark.parametrize("begun", [1, 2])
+def test_messages_that_are_one_generation_ahead_wait_for_that_one_only(network: Network, begun: int) -> None:
+    sender, receiver = Transport(network, "a", 5), Transport(network, "b", 5)
+    sender.begin(1)
+    sender.connect(1, {"b": receiver.address}, ["b"])
+    tensors = [torch.rand(size) for size in (10, 3 << 20, 1 << 19, 5)]
+    for number, tensor in enumerate(tensors):
+        sender.send(1, "b", ("x", number), (tensor,))
+    eventually(lambda: receiver.receive(0) or len(receiver._ahead) == sender._sent["b"], "all pieces")
+    assert ("x", 0) not in receiver
+    receiver.begin(begun)
+    arrived = [receiver.take(begun, ("x", n), tensors[0].device) for n in range(len(tensors)) if ("x", n) in receiver]
+    assert len(arrived) == (len(tensors) if begun == 1 else 0) and not receiver.lost_from
+    assert all(torch.equal(message.tensors[0], sent) for message, sent in zip(arrived, tensors, strict=False))
+
+
 def test_the_buffers_for_many_frozen_peers_take_bounded_memory(network: Network) -> None:
     sender, peers = Transport(network, "a", 5), [Transport(network, f"b{number}", 5) for number in range(12)]
     sender.connect(0, {peer.me: peer.address for peer in peers}, [peer.me for peer in peers])

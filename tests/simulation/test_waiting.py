@@ -9,7 +9,7 @@ from unbroken import events
 from unbroken.comm import messages as m
 from unbroken.comm.settings import Cadence
 from unbroken.plan.layout import LayoutConfig
-from unbroken.worker.protocol import WorkerProtocol
+from unbroken.worker.protocol import Compute, LoadEarly, WorkerProtocol
 
 pytestmark = pytest.mark.parametrize("seed", JITTERS)
 
@@ -72,3 +72,54 @@ def test_survivors_finish_a_repair_without_another_word_from_the_coordinator(see
     leader.kill() if coordinator_dies else leader.thaw()
     script.finish()
     assert not script.events(events.Restored)
+
+
+def until_a_forecast(script: Script) -> Worker:
+    newcomer = add_newcomer(script)
+    script.until_command(m.Quiesce)
+    assert script.commands(m.Quiesce)[-1].forecast
+    return newcomer
+
+
+def test_the_members_compute_on_while_a_newcomer_joins(seed: int) -> None:
+    script = after_step_3(seed)
+    newcomer = until_a_forecast(script)
+    heal = script.cut([newcomer.name], [script.leader.name])  # The quiesce waits for its answer.
+    script.wait(0.25)
+    members = [worker for worker in script.run.workers.values() if worker is not newcomer]
+    assert script.leader.machine.round.is_quiesce
+    assert all(isinstance(worker.trainer.task, Compute) for worker in members)
+    heal()
+    script.until_event(events.LaidOut)
+    assert script.commands(m.Assign)[-1].layout == script.commands(m.Quiesce)[-1].forecast.layout
+    script.finish()
+
+
+@pytest.mark.parametrize("lost", [1, -1], ids=["a member", "the newcomer"])
+def test_a_forecast_that_does_not_come_true_is_followed_by_another_quiesce(seed: int, lost: int) -> None:
+    script = after_step_3(seed)
+    until_a_forecast(script)
+    generation = script.leader.machine.round.generation
+    script.run.hosts[lost].kill()
+    script.until_event(events.LaidOut)
+    assign = script.commands(m.Assign)[-1]
+    assert assign.seq.generation > generation and not assign.repair and len(assign.layout.workers) == 4
+    script.finish()
+
+
+def test_the_coordinator_may_die_between_a_forecast_and_its_layout(seed: int) -> None:
+    script = after_step_3(seed)
+    until_a_forecast(script)
+    script.until(lambda: any(isinstance(worker.trainer.task, LoadEarly) for worker in script.run.workers.values()))
+    script.leader.kill()
+    script.finish()
+    assert not script.evicted() and not script.events(events.Restored)
+
+
+def test_a_wrong_update_before_a_forecast_reaches_no_later_step(seed: int) -> None:
+    script = after_step_3(seed)
+    script.declare("miscompute")
+    until_a_forecast(script)
+    (faulty := script.run.hosts[1].workers[0]).trainer.miscomputes = True
+    script.finish()
+    assert script.evicted() == {faulty.name}

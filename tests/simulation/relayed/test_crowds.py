@@ -10,6 +10,8 @@ from tests.simulation.world import DEADLINE
 from unbroken import events
 from unbroken.agent import routes
 from unbroken.agent.connections import AgentConnections
+from unbroken.comm import messages as m
+from unbroken.coordinator.membership import Membership
 
 _HOSTS, _FAN_IN = 100, 24
 _MOST_CONNECTIONS = 60
@@ -100,3 +102,26 @@ def test_a_slow_coordinator_is_not_bypassed_and_blames_nobody() -> None:
     assert len(crowd.run.leaders) == len(crowd.events(events.LaidOut)) == 1 and not crowd.evicted()
     assert crowd.connections - connections < _HOSTS / 10
     assert sum(host.followed != route for host, route in zip(crowd.run.hosts, followed, strict=True)) < _HOSTS / 10
+
+
+def test_the_workers_compute_on_until_most_have_found_a_successor() -> None:
+    crowd = _training()
+    crowd.lose([crowd.leader.home], quietly=False)
+    crowd.until_command(m.Quiesce)
+    assert len(crowd.run.leaders) == 2 and len(crowd.leader.machine.membership.live) > 0.75 * _HOSTS
+
+
+def test_a_successor_goes_on_without_its_predecessor_s_worker_before_that_is_evicted(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(Membership, "is_large_run", True)
+    (crowd := Crowd(_HOSTS, fan_in=_FAN_IN, quota=32)).arrive(_HOSTS, seconds=1)
+    crowd.until_all_train(within=3 * DEADLINE)
+    crowd.lose(crowd.run.hosts[:2], quietly=False)  # Those without workers.
+    crowd.until_event(events.LaidOut)
+    crowd.wait(DEADLINE / 2)
+    crowd.lose([lost := crowd.leader.home], quietly=False)
+    crowd.until_all_train(within=DEADLINE / 2)
+    assert not crowd.evicted()
+    crowd.wait(DEADLINE / 2)
+    assert crowd.evicted() == {f"{lost.name}-0-0"}
