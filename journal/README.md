@@ -135,6 +135,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [relays.md](relays.md) | Relays batch the hosts' messages, so that few connections end at the coordinator. |
 | [large-runs.md](large-runs.md) | Planning for large runs: stragglers, returning hosts, needless layouts and too many peers. |
 | [where-the-time-goes.md](where-the-time-goes.md) | The main job on 497 hosts beside its limit: each phase of the start and of a step, and why the last hosts were last. |
+| [computing-on.md](computing-on.md) | Workers compute on while learners join, and while a successor gathers them. |
 | [bounded-load.md](bounded-load.md) | However many hosts arrive or return, and however slow it is, the coordinator gets no more than it can read. |
 | [control-plane.md](control-plane.md) | The coordinator's cost for each worker, and a start of 1,000 hosts at once. |
 | [large-model.md](large-model.md) | Training, moving and checkpointing a model that no host can hold. |

@@ -1750,3 +1750,14 @@ No independent reader has checked these yet. See [earlier-state.md](earlier-stat
 | Three tests of `test_ties.py` that forbade a restore | They forbid an undo too. |
 | `test_the_coordinator_and_a_worker_killed_between_a_decision_and_its_update` | It demands one undo where it demanded one restore, and forbids a restore. |
 | `tests/simulation/checks/losses.py` | A new check of every seed: one lost host costs no restore while each stage has a holder on another. |
+
+## Computing on through a join
+
+No independent reader has checked these yet. See [computing-on.md](computing-on.md).
+
+| test | change |
+|---|---|
+| `tests/simulation/transport.py` | It keeps messages that are one generation ahead, as the real transport now does. |
+| `tests/simulation/checks/correctness.py` | The count of kinds of repair also finds a generation that had only a forecast. No rule changed. |
+| `tests/simulation/instrumented.py`, `relayed/crowds.py` | The new task takes simulated time, and a crowd may have several micro-batches for each worker. |
+| Two tests of `tests/agent/test_crowd.py` | The last hosts of a crowd get a whole deadline only if steps are long. They declare the step, and have one more case. |

@@ -62,7 +62,7 @@ The raw figures are in [cluster-512.jsonl](../benchmarks/results/cluster-512.jso
 
 **The limit** of a step is its 2,097,152 tokens (or half) over the ideal: 351,992 tokens a second, the sum of the 497 plain loops, all running at once, as the mean of a measurement before and one after (359,084 and 344,900).
 It leaves out the network. With the bytes that must be sent, plain TCP would need 6.5 s. The start's limit is one such step, and the 3.6 s of a core that importing PyTorch took.
-The rows of a step are means over five and four traced steps. `verify` passed on both runs.
+The rows of a step are means over five and four traced steps. `verify` passed on both runs. Step 1 of cluster-512 has the loss, norm and hash that `bbf2f81a` got with three workers on one machine.
 
 **Why the last were last.**
 

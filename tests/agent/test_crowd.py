@@ -18,7 +18,7 @@ from unbroken.comm import messages as m
 from unbroken.comm.sockets import Keys
 from unbroken.coordinator.crowd import Crowd
 from unbroken.coordinator.election import Claim, Election
-from unbroken.coordinator.rendezvous import FEW_HOSTS
+from unbroken.coordinator.rendezvous import FEW_HOSTS, Rendezvous
 
 
 @pytest.fixture
@@ -67,7 +67,8 @@ def test_neither_a_host_without_workers_nor_one_among_few_waits(last_host: Host)
     assert Crowd(last_host.etcd, TOKEN, "another directory").size() == 0
 
 
-def test_the_last_few_hosts_of_a_crowd_share_one_deadline() -> None:
+def test_the_last_few_hosts_of_a_crowd_share_one_deadline_at_most(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(Rendezvous, "_ideal_step", lambda *_: 100.0)
     machine = CoordinatorHarness().machine
     rendezvous, members = machine.rendezvous, {"a"}
     for machine.membership.now, starting in ((0, 500), (10, 9), (12, 8), (14, 7)):
@@ -79,11 +80,14 @@ def test_the_last_few_hosts_of_a_crowd_share_one_deadline() -> None:
 
 
 @pytest.mark.parametrize(
-    ("starting", "arrived", "seconds"),
-    [(100, 2, 20), (1, 100, 5), (0, 100, 0), (20, 2, 0)],
-    ids=["most of a crowd", "its last host", "none", "no crowd"],
+    ("starting", "arrived", "step", "seconds"),
+    [(100, 2, 1, 20), (1, 100, 100, 5), (1, 100, 20, 2.4), (0, 100, 1, 0), (20, 2, 1, 0)],
+    ids=["most of a crowd", "its last host", "and shorter steps", "none", "no crowd"],
 )
-def test_the_first_layout_waits_for_hosts_that_are_starting(starting: int, arrived: int, seconds: int) -> None:
+def test_the_first_layout_waits_for_hosts_that_are_starting(
+    starting: int, arrived: int, step: float, seconds: float, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(Rendezvous, "_ideal_step", lambda *_: step)
     harness, inventory = CoordinatorHarness(), m.Inventory(None, None, m.RecentHistory(), None)
     harness.machine.expect(2)
     harness.machine.rendezvous.hosts_are_starting(starting, arrived)

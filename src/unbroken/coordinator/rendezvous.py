@@ -221,16 +221,20 @@ class Rendezvous:
         if missing > _LAST_FEW:
             self._nearly_all_at = math.inf
             return self._config.deadline * _CROWD_PATIENCE
-        # The last few are the slowest hosts, and trickle in for long. Together they get one deadline.
+        # The last few are the slowest hosts, and trickle in for long. Together they get what their absence would cost.
         self._nearly_all_at = min(self._nearly_all_at, self._last_arrival)
-        return self._config.deadline - (self._last_arrival - self._nearly_all_at)
+        cost = _LAST_FEW * _MISSED_STEPS * self._ideal_step(workers)
+        return min(max(cost, self._config.settle), self._config.deadline) - (self._last_arrival - self._nearly_all_at)
+
+    def _ideal_step(self, workers: int) -> float:
+        profile = self._config.profile
+        return profile.order.micro_batches * sum(layer.seconds for layer in profile.layers) / max(workers, 1)
 
     def _cold_start_patience(self, workers: int) -> float:
         """More hosts start further apart. But the more workers wait, the less one further worker adds."""
         if _MANY_WORKERS < _MOST * self._remembered <= workers:
             return 0
-        profile, settle = self._config.profile, self._config.settle
-        step = profile.order.micro_batches * sum(layer.seconds for layer in profile.layers) / workers
+        settle, step = self._config.settle, self._ideal_step(workers)
         return max(settle, min(settle * workers / _MANY_WORKERS, _MISSED_STEPS * step / workers))
 
     def _large_run_patience(self, missing: Set[str], layout: Layout) -> float:
