@@ -29,10 +29,12 @@ from unbroken.device.shared_memory import Loan
 from unbroken.numerics.accumulator import Bucket
 from unbroken.numerics.job_file import JobFile
 from unbroken.numerics.layer_state import LayerState, Trainable
+from unbroken.plan.butterfly import Places
 from unbroken.plan.layout import LayoutConfig
 
 CPU, ELEMENTS = torch.device("cpu"), 100_003
 HOSTS = [0, 0, 1, 2, 0, 3, 3, 4, 5, 1, 6, 7, 0]
+CROWDED = [0, 1, 2, 0, 0, 1, 0, 0, 3, 2, 0, 1]
 
 
 @pytest.fixture
@@ -78,11 +80,9 @@ def test_all_get_the_sum_and_only_what_leaves_a_host_is_packed(
         Transport.send,
     )
 
-    def recording(
-        transport: Transport, generation: int, peer: str, key: tuple, tensors: tuple, note: bytes, brief: bool
-    ) -> None:
+    def recording(transport: Transport, generation: int, peer: str, key: tuple, tensors: tuple, note: bytes) -> None:
         sent.add((HOSTS[members.index(transport.me)] != HOSTS[members.index(peer)], tensors[0].dtype == torch.uint8))
-        send(transport, generation, peer, key, tensors, note, brief)
+        send(transport, generation, peer, key, tensors, note)
 
     monkeypatch.setattr(Transport, "send", recording)
     all_reduces = [
@@ -121,13 +121,22 @@ def test_the_workers_of_one_host_sum_many_segments_at_once(
     assert sum(all_reduce.checksum() for all_reduce in all_reduces) % 2**64 == 0
 
 
-def summed(transports: list[Transport], buckets: list[Bucket]) -> int:
+def summed(transports: list[Transport], buckets: list[Bucket], places: Places = ()) -> int:
     """Runs the all-reduce, and returns the sum of its checksums."""
     members = [transport.me for transport in transports]
-    all_reduces = [AllReduce(t, 0, "0", members, bucket) for t, bucket in zip(transports, buckets, strict=True)]
+    all_reduces = [AllReduce(t, 0, "0", members, b, places) for t, b in zip(transports, buckets, strict=True)]
     with ThreadPoolExecutor(len(transports)) as threads:
         list(threads.map(lambda all_reduce: list(all_reduce.run(0)), all_reduces))
     return sum(all_reduce.checksum() for all_reduce in all_reduces) % 2**64
+
+
+@pytest.mark.parametrize("transports", [CROWDED], indirect=True)
+@pytest.mark.parametrize("dtype", [torch.float32, torch.float64])
+def test_hosts_add_up_their_own_sums_first(transports: list[Transport], dtype: torch.dtype) -> None:
+    buckets = [filled(place, dtype, place % 2 == 0, shared=True) for place in range(len(transports))]
+    expected = sum(bucket.elements for bucket in buckets).to(buckets[0].total_type)
+    assert summed(transports, buckets, [{f"w{place}": str(host) for place, host in enumerate(CROWDED)}, {}]) == 0
+    assert all(bucket.totals.to(bucket.total_type).equal(expected) for bucket in buckets)
 
 
 @pytest.mark.parametrize("transports", [[0] * 3, HOSTS], indirect=True, ids=["one host", "many"])
@@ -236,4 +245,11 @@ def test_hosts_with_and_without_the_kernel_train_together_and_outlive_a_worker(t
         hosts = [trial.join(etcd.endpoints, 3), trial.join(etcd.endpoints, 1, prefix=("env", f"PYTHONPATH={site}"))]
         victim = next(pid for pid in pids(settled(hosts[0], 4)) if psutil.Process(pid).ppid() == hosts[0].process.pid)
         os.kill(victim, signal.SIGKILL)
+        trial.finish(*hosts)
+
+
+def test_two_hosts_with_several_replicas_each_outlive_one_of_them(tmp_path: Path) -> None:
+    with EtcdCluster(tmp_path / "etcd", size=1) as etcd, Trial(tmp_path, "--max-stages", 1) as trial:
+        hosts = [trial.join(etcd.endpoints, 3), trial.join(etcd.endpoints, 2)]
+        os.kill(min(pids(settled(hosts[0], 5))), signal.SIGKILL)
         trial.finish(*hosts)

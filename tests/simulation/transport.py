@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterable, Mapping
 from typing import TYPE_CHECKING, TypeVar
 
 from tests.simulation.world import DEADLINE
+from unbroken.comm.messages import Path
 from unbroken.comm.transport import Abandoned, Key, Message
 from unbroken.numerics.tensors import Tensors
 
@@ -59,6 +60,11 @@ class Transport:
         self.peers = [self._workers[peer] for peer in watched]
         self.unreachable = tuple(peer for peer in self.unreachable if peer in watched)
 
+    def paths(self, sites: Mapping[str, str]) -> dict[str, Path]:
+        """Messages take no time even between sites. But each seed claims a rate, which the planner then prices."""
+        rate = (10**3, 10**6, 10**9)[self._worker.run.world.seed % 3]
+        return dict.fromkeys(sites.values(), Path(rate, rate, 0.04, was_full=True))
+
     def introduce(self, peer: str, address: str) -> None:
         self._addresses = {**self._addresses, peer: address}
         self._worker.reach("sending to a learner")
@@ -69,9 +75,7 @@ class Transport:
     def yield_to_heartbeat(self) -> None:
         pass
 
-    def send(
-        self, generation: int, peer: str, key: Key, tensors: Tensors = (), note: bytes = b"", brief: bool = False
-    ) -> None:
+    def send(self, generation: int, peer: str, key: Key, tensors: Tensors = (), note: bytes = b"") -> None:
         self._worker.trainer.before_send(key)
         if peer == self.me:  # This takes no connection, and is never lost.
             if generation == self.generation:

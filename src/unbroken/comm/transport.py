@@ -30,6 +30,7 @@ from unbroken.comm import frames
 from unbroken.comm.connections import PeerConnections
 from unbroken.comm.gpu_messages import RECEIPT, GpuMessages
 from unbroken.comm.links import Record
+from unbroken.comm.messages import Path
 from unbroken.comm.shared_buffers import Receiver
 from unbroken.comm.sockets import Codec, Network, encode
 from unbroken.comm.system import REAL_SYSTEM
@@ -50,10 +51,12 @@ _MISSED = 0.3
 """From this long on, reports say for how long, so that neither a new layout nor a failover delays the eviction."""
 _PINGS = 0.05
 """The time between two rounds of pings. A large run has them at least twice as far apart."""
-PING_BURSTS = 0.1
+_BURSTS = 0.1
 """Healthy peers are all pinged in the same rounds, this far apart. A ping in a burst costs a sixth of a lone one."""
-_LONGEST_GAP = 0.11
-"""A watched peer is sent something at least this often. A call that holds the GIL may take the rest of `_UNHEARD`."""
+_FEW_PEERS = 8
+"""With more peers on other hosts, bursts are twice as far apart. Pings to twenty took 2% of a core."""
+_LONGEST_GAP = 1.1
+"""A watched peer is sent something within so many bursts. A call that holds the GIL may take the rest of `_UNHEARD`."""
 _IDLE = 4
 """A connection that has been unused for this long is closed."""
 _FIRST_CONTACT = 0.1
@@ -227,6 +230,12 @@ class Transport:
     def is_remote(self, peer: str) -> bool:
         return self._connections.is_remote(peer)
 
+    def paths(self, sites: Mapping[str, str]) -> dict[str, Path]:
+        """For `Vote.paths`. `sites` has the site of each peer that is in another one."""
+        with self._lock:
+            found = [(site, path) for peer, site in sites.items() if (path := self._connections.path(peer))]
+        return dict(sorted(found, key=lambda pair: pair[1].sent))
+
     @property
     def heartbeat_overdue_at(self) -> float:
         return self._heartbeat_sent + self.ping_seconds + _OVERDUE * self._deadline
@@ -237,33 +246,21 @@ class Transport:
             time.sleep(0.001)
             self._give_way()
 
-    def send(
-        self, generation: int, peer: str, key: Key, tensors: Tensors = (), note: bytes = b"", brief: bool = False
-    ) -> None:
-        """Never blocks. The tensors are borrowed until the peer has them, so never pass a layer's own memory.
-
-        `brief` says that the peer drops the tensors as soon as it has read them, which it can then do in shared memory.
-        """
+    def send(self, generation: int, peer: str, key: Key, tensors: Tensors = (), note: bytes = b"") -> None:
+        """Never blocks. The tensors are borrowed until the peer has them, so never pass a layer's own memory."""
         if peer == self.me:
             return self._deliver(generation, key, lambda _: Message(tensors, note))
         if self._gpu and not all(tensor is None or tensor.is_cpu for tensor in tensors):
             self.check(generation)
             return self._gpu.send(generation, peer, key, tensors, note)
-        return self._send(generation, peer, key, tensors, note, None, brief)
+        return self._send(generation, peer, key, tensors, note, None)
 
     def _send_unless_ended(self, *arguments: Any) -> None:
         with suppress(Abandoned):  # The training thread learns that from its next wait.
             self._send(*arguments)
 
     def _send(
-        self,
-        generation: int,
-        peer: str,
-        key: Key,
-        tensors: Tensors,
-        note: bytes,
-        lent: OutboxCopy | None,
-        brief: bool = False,
+        self, generation: int, peer: str, key: Key, tensors: Tensors, note: bytes, lent: OutboxCopy | None
     ) -> None:
         # Only a step's messages, whose keys start with a number, are bit-packed. A copy of a snapshot may not fit.
         forms, data = frames.pack(tensors, isinstance(next(iter(key), ""), int) and self.is_remote(peer), lent)
@@ -274,18 +271,16 @@ class Transport:
             pieces = [self._next_piece(peer, key, frame) for frame in earlier]
             pieces.append(self._next_piece(peer, key, last, forms, note))
             self._connect(peer, self.addresses[peer])
-            if unshared := [piece for piece in pieces if not self._connections.share(peer, piece, lend=brief)]:
+            if unshared := [piece for piece in pieces if not self._connections.share(peer, piece)]:
                 self._connections.send(peer, *unshared)
             self._last_sent[peer] = self._now
-            if brief and self._shared:
-                self._shared.release()
 
     def lend(self, generation: int, peer: str, key: Key, place: Place, note: bytes) -> bool:
         """Lets a peer on this host read bytes where they lie. False if it cannot, and then nothing has been sent."""
         with self._lock:
             self.check(generation)
             self._connect(peer, self.addresses[peer])
-            if self._connections.share(peer, self._next_piece(peer, key, place, (), note), lend=True):
+            if self._connections.share(peer, self._next_piece(peer, key, place, (), note)):
                 self._last_sent[peer] = self._now
                 return True
             self._sent[peer] -= 1
@@ -331,6 +326,10 @@ class Transport:
     def ping_seconds(self) -> float:
         return _PINGS * self._deadline * (max(self.timeout_scale, 2) if self.timeout_scale > 1 else 1)
 
+    @property
+    def burst_seconds(self) -> float:
+        return _BURSTS * self._deadline * (2 if sum(map(self.is_remote, self._watched)) > _FEW_PEERS else 1)
+
     def begin(self, generation: int) -> None:
         """Drops the messages of earlier generations, and makes the training thread abandon its wait."""
         if generation != self.generation:
@@ -362,8 +361,9 @@ class Transport:
         self._heartbeat_began = time.monotonic()
         with self._lock:
             targets = {peer: self.addresses[peer] for peer in self._watched} | dict(self._probed)
+            sent_lately = self._now + max(self.ping_seconds, next_burst_in) - _LONGEST_GAP * self.burst_seconds
             for peer, address in targets.items():
-                if self._needs_ping(peer, max(self.ping_seconds, next_burst_in)):
+                if self._needs_ping(peer, sent_lately):
                     self._ping(peer, address, answer_to=self.address)
             self._heard = {
                 peer: heard for peer, heard in self._heard.items() if peer in targets or peer in self._connections
@@ -390,11 +390,11 @@ class Transport:
     def reached(self) -> tuple[str, ...]:
         return tuple(peer for peer in self._probed if self._heard_within(peer, _UNHEARD / 2))
 
-    def _needs_ping(self, peer: str, next_round_in: float) -> bool:
+    def _needs_ping(self, peer: str, sent_lately: float) -> bool:
         """A peer that does not watch this worker only ever answers pings, so a silent peer is always pinged."""
         if peer in self._probed or peer in self._presumed or not self._heard_within(peer, _UNHEARD / 2):
             return True
-        return self._now + next_round_in - self._last_sent.get(peer, -math.inf) > _LONGEST_GAP * self._deadline
+        return self._last_sent.get(peer, -math.inf) < sent_lately
 
     def _grace(self, peer: str) -> float:
         return _FIRST_CONTACT * self._deadline if self.timeout_scale > 1 and peer not in self._connections else 0
