@@ -29,6 +29,8 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from itertools import chain
 
+from msgspec.structs import replace
+
 from unbroken import events
 from unbroken.checkpoint.manifest import Manifest
 from unbroken.checkpoint.records.results import Diverged
@@ -270,19 +272,9 @@ class CommitProtocol:
         if not is_plain or not (plan := self.admission.forecast(self.round.members, self.state.step)):
             return None
         layout, transfers = plan
-        return m.Assign(
-            m.SequenceNumber(self.round.next_generation().generation, 1),
-            m.RecentHistory(),
-            layout,
-            addresses={worker: self.membership.live[worker].peer.address for worker in layout.workers},
-            step=result.step,
-            digests={},
-            transfers=transfers,
-            results=(result,),
-            checks_all=self.recovery.checks_all(),
-            head_start=True,
-            force_zeromq=self.recovery.failures.groups_given_up,
-        )
+        seq = m.SequenceNumber(self.round.next_generation().generation, 1)
+        forecast = self._new_assign(seq, layout, result.step, transfers)
+        return replace(forecast, results=(result,), head_start=True)
 
     def _new_decision(
         self, result: StepResult, log_updates: tuple[str, ...], alone: tuple[events.LoneSteps, ...]
@@ -620,8 +612,7 @@ class CommitProtocol:
         if not (plan := self.recovery.lay_out(workers, reports, state, avoided)):
             return self._pause(held)
         layout, repair = plan
-        checks_all = self.recovery.checks_all()
-        if checks_all and has_stage_on_one_machine(layout):
+        if self.recovery.checks_all() and has_stage_on_one_machine(layout):
             self.out.warn("left out", NEEDS_TWO_MACHINES)
             return self._pause(held)
         if not self.recovery.evidence.allows(layout, self.round.inventories()):
@@ -641,31 +632,45 @@ class CommitProtocol:
         if previous is None:
             self.open_checks.restarted(state.step)
         newcomers = Counter(r.peer.machine or r.peer.host for r in reports.values() if not r.state_hashes.digests)
-        command = m.Assign(
-            self.round.next_seq(),
-            self.log.history(full=True),
-            layout,
-            addresses={worker: report.peer.address for worker, report in self.round.reports().items()},
-            step=state.step,
+        command = replace(
+            self._new_assign(self.round.next_seq(), layout, state.step, transfers),
+            history=self.log.history(full=True),
             digests=state.digests,
-            transfers=transfers,
             repair=repair,
             results=results,
-            checks_all=checks_all,
-            sites={worker: report.peer.site for worker, report in reports.items() if report.peer.site},
             crowding=max(newcomers.values(), default=0),
             head_start=held is not None and (forecast is not None or self._allows_head_start(layout)),
             absent=self.membership.absent(),
-            force_zeromq=self.recovery.failures.groups_given_up,
             open_checks=self.open_checks.current(),
             blame=self.recovery.blame.record(self.out.wall),
         )
         return self.round.start(command, Phase.LOADING)
 
+    def _new_assign(
+        self, seq: m.SequenceNumber, layout: Layout, step: int, transfers: tuple[m.Transfer, ...]
+    ) -> m.Assign:
+        """With all that a worker which holds its state needs to take its place."""
+        workers = sorted({*layout.workers, *(transfer.sender for transfer in transfers)})
+        peers = [self.membership.live[worker].peer for worker in workers]
+        return m.Assign(
+            seq,
+            m.RecentHistory(),
+            layout,
+            addresses={peer.id: peer.address for peer in peers},
+            step=step,
+            digests={},
+            transfers=transfers,
+            checks_all=self.recovery.checks_all(),
+            force_zeromq=self.recovery.failures.groups_given_up,
+            sites={peer.id: peer.site for peer in peers if peer.site},
+        )
+
     def _has_come_true(self, forecast: m.Assign, layout: Layout, step: int, transfers: Iterable[m.Transfer]) -> bool:
         """Any holder of an update will do as its sender."""
-        terms = layout, step, self.recovery.checks_all(), self.recovery.failures.groups_given_up
-        if terms != (forecast.layout, forecast.step, forecast.checks_all, forecast.force_zeromq):
+        if layout != forecast.layout:
+            return False
+        now = self._new_assign(forecast.seq, layout, step, forecast.transfers)
+        if now != replace(forecast, results=(), head_start=False):
             return False
         needed, sent = (
             {(t.layer_state, t.receiver, t.updates) for t in own} for own in (transfers, forecast.transfers)
