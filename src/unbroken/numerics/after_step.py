@@ -78,7 +78,7 @@ class AfterStep:
         before = self._all_else(sums)
         for path, owner in self._owners.items():
             with at_step(step), self._calls(f"after_step of {self._name}", f"at step {step}", "after_step", step, path):
-                owner.after_step()  # type: ignore[operator]
+                owner.after_step()
         after = self._all_else(sums)
         for name in sorted(name for name in before.keys() | after.keys() if before.get(name) != after.get(name)):
             raise Refused(
