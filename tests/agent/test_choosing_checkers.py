@@ -46,7 +46,8 @@ class Host:
         got = defaultdict(list)
         for layer in layers:
             check = SpotCheck(layer, 1, seal_at=1, layer=layer, seconds=SECONDS[layer])
-            assert send_with_file(self._links[0], check, file := new_file())
+            file = new_file()
+            assert send_with_file(self._links[0], check, file)
             os.close(file)
             self._dispatcher.tend(0.0, [self._worker], [self._worker.link.fileno()])
         for checker, link in enumerate(self._links[1:]):
