@@ -214,6 +214,25 @@ CALL_OVERRIDE = "_compiled_call_impl"
 
 
 @contextmanager
+def wrapping_autograd_functions(wrapper: Callable[..., Any]) -> Iterator[None]:
+    """The `apply` of each `autograd.Function` calls `wrapper`, with the class's name and the usual `apply` first."""
+    base: Any = torch.autograd.function._SingleLevelFunction
+
+    def apply(kind: type, /, *arguments: Any, **named: Any) -> Any:
+        return wrapper(kind.__name__, super(base, kind).apply, *arguments, **named)
+
+    base.apply = classmethod(apply)
+    try:
+        yield
+    finally:
+        del base.apply
+
+
+def has_backward_hooks(module: nn.Module) -> bool:
+    return bool(module._backward_hooks or module._backward_pre_hooks)
+
+
+@contextmanager
 def replacing_checkpoints(replacement: Callable[[], AbstractContextManager[None] | None]) -> Iterator[None]:
     """`torch.utils.checkpoint` only calls its function, within what `replacement` returns, unless that is None."""
     module: Any = torch.utils.checkpoint

@@ -23,6 +23,9 @@ def job_with(builder: Callable[[], nn.Module], **fields: Any) -> Job:
     return dataclasses.replace(modules.job("looped"), model=builder, **fields)
 
 
+SCALES: dict[int, float] = {}
+
+
 class LayerDrop(Base):
     def body(self, x: Tensor) -> Tensor:
         for block in self.blocks:
@@ -37,12 +40,10 @@ class ThroughNumPy(Base):
         return super().body(x) / float(scale)
 
 
-class LeavesANumber(Base):
+class LeavesAGlobal(Base):
     class Inner(Block):
-        scale = 1.0
-
         def forward(self, x: Tensor) -> Any:
-            self.scale = x.std().item()
+            SCALES[id(self)] = x.std().item()
             return super().forward(x)
 
     def __init__(self) -> None:
@@ -50,7 +51,7 @@ class LeavesANumber(Base):
 
     def body(self, x: Tensor) -> Tensor:
         x = self.blocks[2](self.blocks[1](self.blocks[0](x)))
-        return x / self.blocks[0].scale  # LeavesANumber
+        return x / SCALES.get(id(self.blocks[0]), 1)  # LeavesAGlobal
 
 
 class SharesACache(Base):
@@ -71,16 +72,6 @@ class SharesACache(Base):
         for block in self.blocks:
             x = block(x, cache)  # SharesACache
         return x
-
-
-class Halve(torch.autograd.Function):
-    forward = staticmethod(lambda context, x: x / 2)
-    backward = staticmethod(lambda context, gradient: gradient)
-
-
-class OwnFunction(Base):
-    def body(self, x: Tensor) -> Tensor:
-        return super().body(Halve.apply(x))
 
 
 class Differentiates(Base):
@@ -108,7 +99,7 @@ class OtherObject(Base):
     [
         (LayerDrop, "generator of Python"),
         (ThroughNumPy, "type ndarray"),
-        (LeavesANumber, "computes something else"),
+        (LeavesAGlobal, "computes something else"),
         (SharesACache, "computes something else"),
         (Differentiates, "gradient through several blocks"),
         (OtherObject, "left in another object"),
@@ -119,9 +110,17 @@ def test_a_forward_that_cannot_be_cut(model: type[nn.Module], reason: str) -> No
         cut(job_with(model))
 
 
-def test_the_gradient_of_an_own_function_is_not_lost() -> None:
-    with pytest.raises(Refused, match=r"autograd\.Function"):
-        cut(job_with(OwnFunction))
+def test_a_later_branch_that_reads_an_attribute_stops_the_run() -> None:
+    class Late(Base):
+        def __init__(self) -> None:
+            super().__init__(modules.LateLosses.Inner)
+
+        def body(self, x: Tensor) -> Tensor:
+            y = super().body(x)
+            return y + self.blocks[0].aux if current_step() > 2 and torch.is_tensor(self.blocks[0].aux) else y
+
+    with pytest.raises(Refused, match=r"(?s)attribute blocks.0.aux, which only another layer has set.*torch.is_tensor"):
+        inprocess.train(cut(job_with(Late)))
 
 
 def test_a_later_branch_that_needs_more_stops_the_run() -> None:

@@ -396,6 +396,67 @@ class BiasedExperts(nn.Module):
         self.mean_scores = 0.5 * self.mean_scores + self.score_sums / self.counts.sum()
 
 
+class LateLosses(Base):
+    """From step 2 on, its blocks leave a loss in an attribute. A hook collects their outputs for step 3."""
+
+    class Inner(Block):
+        aux = None
+
+        def forward(self, x):
+            self.aux = x.square().mean() if current_step() > 1 else None
+            return super().forward(x)
+
+    def __init__(self):
+        super().__init__(self.Inner)
+        self.outputs = []
+        for block in self.blocks:
+            block.register_forward_hook(lambda _, __, output: self.outputs.append(output))
+
+    def forward(self, tokens):
+        self.outputs.clear()
+        logits, losses = super().forward(tokens), [block.aux for block in self.blocks if block.aux is not None]
+        return Output(logits, sum(losses) + sum(one.abs().mean() for one in self.outputs if current_step() > 2))
+
+
+class Round(torch.autograd.Function):
+    forward = staticmethod(lambda context, x: (4 * x).round() / 4)
+    backward = staticmethod(lambda context, gradient: gradient / 2)
+
+
+class Quantized(Base):
+    """It also fills an empty tensor block by block."""
+
+    def body(self, x):
+        outputs = torch.empty(DEPTH, *x.shape, device=x.device)
+        for number, block in enumerate(self.blocks):
+            outputs[number] = x = block(Round.apply(x))
+        return outputs.mean(0)
+
+
+class Switched(Base):
+    """It changes a setting only for the calls, which has no effect while the blocks are new."""
+
+    class Inner(nn.Linear):
+        scale = 1.0
+
+        def forward(self, x):
+            return x + self.scale * super().forward(x)
+
+    def __init__(self):
+        super().__init__(partial(self.Inner, WIDTH, WIDTH, bias=False))
+        for block in self.blocks:
+            nn.init.zeros_(block.weight)
+
+    def body(self, x):
+        try:
+            for block in self.blocks:
+                block.scale = 0.25
+            return super().body(x)
+        finally:
+            for block in self.blocks:
+                block.scale = 1.0
+
+
 class Checkpointed(Base):
     def __init__(self, way):
         super().__init__()
@@ -519,6 +580,9 @@ MODELS = {
     **{f"mixture by {way}": partial(Mixture, way) for way in ("sum", "list", "argument", "attribute")},
     **{f"checkpointed {way}": partial(Checkpointed, way) for way in ("each", "reentrant", "sequential", "all")},
     "balanced": partial(Base, BiasedExperts),
+    "late losses": LateLosses,
+    "quantized": Quantized,
+    "switched": Switched,
     "looped": Looped,
     "parallel": Parallel,
     "pruning": Pruning,

@@ -33,7 +33,7 @@ from unbroken.torch_private import tree_map_only
 
 _LISTS = (nn.ModuleList, nn.ModuleDict, nn.Sequential)
 _HIDDEN = (
-    "Its modules can give each other only their arguments and results, or a tensor in an attribute of their own. "
+    "Its modules can give each other only their arguments and results, or values in the model's attributes. "
     "And a value must not leave PyTorch between them, as for NumPy or TorchScript"
 )
 

@@ -30,6 +30,8 @@ class Outline(msgspec.Struct, frozen=True):
     """The modules whose calls count as one step of `forward`, without a look inside."""
     left: dict[str, tuple[str, ...]]
     """By unit: the attributes that it sets and that the model then reads, such as an auxiliary loss."""
+    hidden: dict[str, tuple[str, ...]] = {}
+    """By unit: the others that it may set. See attributes.py."""
     tied: tuple[tuple[tuple[int, str], ...], ...] = ()
     usual_log: tuple[str, ...] = ()
     """The log of the first micro-batch. A layer sends no log that is the same."""

@@ -11,6 +11,7 @@ import torch
 from torch import Tensor, nn
 from torch.utils.checkpoint import checkpoint
 
+from unbroken.cutting.attributes import changed, snapshot
 from unbroken.cutting.outline import Outline
 from unbroken.cutting.replay import MODES, Make, Passed, Replay
 from unbroken.cutting.shell import Anatomy, Call, ancestors
@@ -58,6 +59,11 @@ def _uses(model: nn.Module) -> dict[str, list[str]]:
     for path, tensor in named:
         by_tensor.setdefault(tensor, []).append(path)
     return {path: by_tensor[tensor] for path, tensor in named}
+
+
+def _settings_of(call: Call) -> dict[str, list[Any]]:
+    modules = dict(call.function.named_modules()) if isinstance(call.function, nn.Module) else {}
+    return snapshot(modules) | {f"{path}.training": [module.training] for path, module in modules.items()}
 
 
 class Piece(nn.Module):
@@ -115,7 +121,7 @@ class Piece(nn.Module):
 
     def _replay_and_learn(self, inputs: Sequence[Any], state: tuple[bool, bool, bool]) -> Any:
         self.shortcut, asked, made = None, times_asked(), list[tuple[Call, str, Any]]()
-        states = {state}
+        states, settings = {state}, list[dict[str, list[Any]]]()
 
         def make(call: Call, key: str, *arguments: Any) -> Any:
             nonlocal asked
@@ -123,6 +129,7 @@ class Piece(nn.Module):
             before = times_asked()
             made.append((call, key, self._make(call, key, *arguments)))
             asked += times_asked() - before  # Only `forward` itself must not depend on the step.
+            settings.append(_settings_of(call) if self._may_skip_replay and len(made) == 1 else {})
             return made[-1][2]
 
         outputs, values = self._run(inputs, make)
@@ -130,7 +137,8 @@ class Piece(nn.Module):
             call, given = made[0][0], set(map(id, inputs))
             computed = (one for one in call.operands if id(one) not in given and (one.grad_fn or values.name_of(one)))
             is_replaceable = self._anatomy.written.intersection(map(self._anatomy.paths.get, map(id, call.operands)))
-            if call.is_unit and not (call.left or is_replaceable) and next(computed, None) is None:
+            is_prepared = changed(settings[0], _settings_of(call))  # `forward` has put a setting back afterwards.
+            if call.is_unit and not (call.left or is_replaceable or is_prepared) and next(computed, None) is None:
                 self.shortcut = Shortcut.of(*made[0], inputs, checked_outputs(outputs, ""), state)
         return outputs
 

@@ -8,15 +8,15 @@ arrives at this layer's first call with all its variables in place. No stand-in 
 import json
 import random
 from collections import Counter
-from collections.abc import Callable, Mapping, Sequence
-from contextlib import suppress
-from functools import lru_cache
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import ExitStack, suppress
+from functools import lru_cache, partial
 from typing import Any, NamedTuple
 
 import numpy
-import torch
 from torch import Tensor, nn
 
+from unbroken.cutting.attributes import Hidden, Unknown
 from unbroken.cutting.outline import Outline
 from unbroken.cutting.shell import Anatomy, Call, Shell, cannot_cut, line_in, names_for, place, whole_of
 from unbroken.cutting.values import CannotMimic, tensors_in
@@ -25,6 +25,8 @@ from unbroken.errors import Refused
 INPUT = "input"
 MODES = "eval", "train"
 OWN_RANDOMNESS = "it draws from the generator of Python or NumPy between its modules, where only PyTorch's can be used"
+_OTHER_WAY = "on a branch that the first micro-batch did not take, it uses"
+_FEW_ELEMENTS = 4096
 _UNSEEN = "it uses a tensor that an earlier layer has computed outside PyTorch's operations, or left in another object"
 
 
@@ -83,7 +85,8 @@ class Replay(Shell):
         self._received: Mapping[str, Tensor] = {}
         self._needed: Sequence[Tensor] = ()
         """By the call at which this layer has ended."""
-        self._has_gradients = torch.is_grad_enabled()
+        self._kept: set[str | None] = set()
+        self._hidden = Hidden()
         self._generators = other_generators() if index else None
         self._has_begun = False
         """Whether this layer has made a call."""
@@ -100,7 +103,8 @@ class Replay(Shell):
         return self._finish(*self._mimic(_parsed(self._log[1]), names_for(INPUT), (), "its input has"))
 
     def _finish(self, args: Sequence[Any], kwargs: Mapping[str, Any]) -> Any:
-        with suppress(_Reached):
+        with suppress(_Reached), ExitStack() as stack:
+            stack.callback(self._hidden.show)
             output = self._run_forward(args, kwargs)
             if self._answered < len(self._log):
                 raise self._takes_another_way()
@@ -110,7 +114,7 @@ class Replay(Shell):
             self._needed = needed
         layer, values = self._outline.layers[self._index], self.values
         wanted = layer.passes_on if self.anatomy.model.training else layer.passes_on_in_eval
-        names = wanted.union(map(values.name_of, self._needed)) - values.absent
+        names = wanted.union(map(values.name_of, self._needed), self._kept) - values.absent
         return Passed(tuple(self._log), {name: tensor for name, tensor in values.by_name.items() if name in names})
 
     def on_call(self, call: Call) -> Any:
@@ -132,11 +136,12 @@ class Replay(Shell):
         self._require(call.operands, weights)
         self._has_begun = True
         if self._is_last:
-            return self._make(call, key, call.args, call.kwargs)
+            return self._make_own(call, key)
         call.begin()
-        result = self._make(call, key, call.args, call.kwargs)
+        result = self._make_own(call, key)
         self._log.append(call.entry(result, key, self.values, self.anatomy.model))
         self._answered += 1
+        self._keep_left(call)
         return result
 
     def on_constant(self, operands: Sequence[Tensor]) -> None:
@@ -155,31 +160,55 @@ class Replay(Shell):
             self._take_change(whole_of(call.operands[number]), changed_name)
         result = self._mimic(form, names, call.operands, source)
         for number, contents in containers:
-            container, new = call.mutable_arguments()[number], self._mimic(contents, names, call.operands, source)
-            container.clear()
-            container.update(new) if isinstance(container, dict) else container.extend(new)
+            _refill(call.mutable_arguments()[number], self._mimic(contents, names, call.operands, source))
         for path, value in zip(call.left, left, strict=True):
-            mimicked = self._mimic(value, names_for(f"{key}/{path}"), call.operands, source)
-            setattr(*place(self.anatomy.model, path), mimicked)
+            self._leave(path, value, names_for(f"{key}/{path}"), call.operands)
+        self._keep_left(call)
+        for path in self._outline.hidden.get(call.name, ()) if call.is_unit else ():
+            self._hide(path)
+        return result
+
+    def _leave(self, path: str, form: Any, names: Iterator[str], operands: Sequence[Tensor]) -> None:
+        try:
+            value = self.values.mimic(form, names, operands, self._received.get)
+        except CannotMimic:
+            self._hide(path)
+            return
+        module, name = place(self.anatomy.model, path)
+        if type(value) in (list, dict) and type(container := vars(module).get(name)) is type(value):
+            _refill(container, value)
+        else:
+            vars(module)[name] = value
+
+    def _keep_left(self, call: Call) -> None:
+        """A small tensor in an attribute goes on to the end, in case that only some batches need it there."""
+        for path in call.left:
+            module, name = place(self.anatomy.model, path)
+            tensors = [] if type(value := getattr(module, name, None)) is Unknown else tensors_in(value)
+            self._kept.update(self.values.name_of(tensor) for tensor in tensors if tensor.numel() <= _FEW_ELEMENTS)
+
+    def _hide(self, path: str) -> None:
+        reason = f"{_OTHER_WAY} the attribute {path}, which only another layer has set"
+        self._hidden.hide(place(self.anatomy.model, path), Unknown(partial(_refusal, self.anatomy.model, reason)))
+
+    def _make_own(self, call: Call, key: str) -> Any:
+        hidden = self._hidden.show()  # The call may add to a container that others have added to.
+        result = self._make(call, key, call.args, call.kwargs)
+        for at, unknown in hidden.items():
+            self._hidden.hide(at, unknown)
         return result
 
     def _take_change(self, tensor: Tensor, name: str) -> None:
         """For a constant to which an earlier layer has added a value in place."""
         self.values.add(name, tensor)
-        if (real := self._take(name)) is None:
+        if (real := self._received.get(name)) is None:
             self.values.absent.add(name)
         else:
             tensor.copy_(real)
 
-    def _take(self, name: str) -> Tensor | None:
-        tensor = self._received.get(name)
-        if tensor is not None and tensor.requires_grad and self._has_gradients and not torch.is_grad_enabled():
-            raise self._refusal("a later layer needs the result of an autograd.Function. Apply it within a module")
-        return tensor
-
     def _mimic(self, form: Any, names: Any, operands: Sequence[Tensor], source: str) -> Any:
         try:
-            return self.values.mimic(form, names, operands, self._take)
+            return self.values.mimic(form, names, operands, self._received.get)
         except CannotMimic as error:
             raise self._refusal(
                 f"{source} an object of type {error}. Only tensors, numbers, texts, and tuples, lists, dictionaries or "
@@ -187,11 +216,10 @@ class Replay(Shell):
             ) from None
 
     def _require(self, operands: Sequence[Tensor], weights: frozenset[str] | set[str] = frozenset()) -> None:
-        other_way = "on a branch that the first micro-batch did not take, it uses"
         if any(self.values.name_of(one) in self.values.absent for one in operands):
-            raise self._refusal(f"{other_way} a tensor that no layer has passed on")
+            raise self._refusal(f"{_OTHER_WAY} a tensor that no layer has passed on")
         if missing := (weights | self.paths_of(operands)) - self._held:
-            raise self._refusal(f"{other_way} {min(missing)}, which another layer holds")
+            raise self._refusal(f"{_OTHER_WAY} {min(missing)}, which another layer holds")
 
     def _takes_another_way(self) -> AnotherBranch:
         refusal = self._refusal(
@@ -201,4 +229,16 @@ class Replay(Shell):
         return AnotherBranch(str(refusal))
 
     def _refusal(self, reason: str) -> Refused:
-        return cannot_cut(self.anatomy.model, reason, line_in())
+        return _refusal(self.anatomy.model, reason)
+
+
+def _refusal(model: nn.Module, reason: str) -> Refused:
+    return cannot_cut(model, reason, line_in())
+
+
+def _refill(container: Any, contents: Any) -> None:
+    container.clear()
+    if isinstance(container, dict):
+        container.update(contents)
+    else:
+        container.extend(contents)

@@ -1,7 +1,7 @@
 """Runs a model's own `forward`, and sees each call in it that depends on the batch, on a parameter or on chance.
 
-A call is an operation of PyTorch, or the call of a module that has parameters. All else, such as the making of a causal
-mask or of rotary angles, needs nothing from another layer, so every layer computes it for itself.
+A call is an operation of PyTorch, an `autograd.Function`, or the call of a module that has parameters. All else, such
+as the making of a causal mask, needs nothing from another layer, so every layer computes it for itself.
 """
 
 import inspect
@@ -24,13 +24,21 @@ from unbroken.cutting.hollow import Place, places_of_tensors
 from unbroken.cutting.values import Values, tensors_in
 from unbroken.errors import Refused
 from unbroken.numerics.after_step import has_after_step
-from unbroken.torch_private import CALL_OVERRIDE, base_of, replacing_checkpoints, version_of, without_top_mode
+from unbroken.torch_private import (
+    CALL_OVERRIDE,
+    base_of,
+    replacing_checkpoints,
+    version_of,
+    without_top_mode,
+    wrapping_autograd_functions,
+)
 
 _OF_THE_FORM = {"shape", "size", "dim", "ndim", "ndimension", "numel", "nelement", "__len__", "__hash__", "dtype"}
 _OF_THE_FORM |= {"device", "layout", "is_cpu", "is_cuda", "is_meta", "is_mps", "is_nested", "is_sparse", "itemsize"}
 _OF_THE_FORM |= {"is_floating_point", "is_complex", "element_size", "result_type", "get_device"}
 """A stand-in answers these as the real tensor would."""
 _LIKE_THE_SECOND = {"to", "type_as", "expand_as", "view_as", "reshape_as"}
+_UNSET = {"empty", "empty_like", "new_empty"}
 _LIBRARIES = (f"{Path(__file__).parent.parent}/", f"{Path(torch.__file__).parent}/", inspect.getfile(contextmanager))
 
 
@@ -196,7 +204,7 @@ class Shell(TorchFunctionMode):
             vars(module)[CALL_OVERRIDE] = partial(self._on_unit, path, module, vars(module).get(CALL_OVERRIDE))
         try:
             # A checkpoint would call other layers' modules in the backward pass, so each unit gets its own instead.
-            with replacing_checkpoints(self._for_checkpoint), self:
+            with replacing_checkpoints(self._for_checkpoint), wrapping_autograd_functions(self._on_function), self:
                 return self.anatomy.model(*args, **kwargs)
         finally:
             for attributes, override in reversed(usual):
@@ -211,12 +219,30 @@ class Shell(TorchFunctionMode):
         operands = tensors_in(_with_values(name, args, kwargs))
         if self._is_in_a_call or not (_is_random(name) or any(map(self._is_variable, operands))):
             self.on_constant(operands)
-            return func(*args, **kwargs)
+            is_unset = name in _UNSET and not self._is_in_a_call  # It may be passed on before it is full.
+            return func(*args, **kwargs).zero_() if is_unset else func(*args, **kwargs)
         self._is_in_a_call = True
         try:
             return self.on_call(Call(name, func, args, kwargs, operands))
         finally:
             self._is_in_a_call = False
+
+    def _on_function(self, name: str, apply: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
+        """An `autograd.Function` is one call, since it gives its results their gradient only afterwards."""
+        if self._is_in_a_call or name == "CheckpointFunction":
+            return apply(*args, **kwargs)
+        self._is_in_a_call = True
+        try:
+            with self._unseen():
+                if not any(map(self._is_variable, operands := tensors_in((args, kwargs)))):
+                    self.on_constant(operands)
+                    return apply(*args, **kwargs)
+                return self.on_call(Call(name, apply, args, kwargs, operands))
+        finally:
+            self._is_in_a_call = False
+
+    def _unseen(self) -> AbstractContextManager[object]:
+        return nullcontext() if self.sees_into_units else without_top_mode(self)
 
     def _is_variable(self, tensor: Tensor) -> bool:
         is_trained = self.anatomy.paths.get(id(tensor)) in self.anatomy.parameters
@@ -228,7 +254,7 @@ class Shell(TorchFunctionMode):
         try:
             if is_inner:
                 return module(*args, **kwargs)
-            with nullcontext() if self.sees_into_units else without_top_mode(self):
+            with self._unseen():
                 operands, left = tensors_in((args, kwargs)), self._left.get(path, ())
                 return self.on_call(Call(path, module, args, kwargs, operands, True, self._checkpoints > 0, left))
         finally:

@@ -10,15 +10,16 @@ import msgspec
 import torch
 from torch import Tensor, nn
 
+from unbroken.cutting.attributes import assignable, changed, noting_reads, snapshot
 from unbroken.cutting.hollow import Hollow
 from unbroken.cutting.outline import Layer, Outline
 from unbroken.cutting.piece import model_arguments
 from unbroken.cutting.replay import INPUT, OWN_RANDOMNESS, key_of, other_generators
-from unbroken.cutting.shell import Anatomy, Call, Shell, ancestors, cannot_cut, line_in, names_for
+from unbroken.cutting.shell import Anatomy, Call, Shell, ancestors, cannot_cut, line_in, names_for, place
 from unbroken.cutting.values import tensors_in
 from unbroken.device.host import tensor_digest
 from unbroken.numerics.after_step import has_after_step
-from unbroken.torch_private import without_modes
+from unbroken.torch_private import has_backward_hooks, without_modes
 
 
 @dataclass
@@ -36,8 +37,8 @@ class Seen:
     has_drawn: bool
     """Whether `forward` has used the generator of Python or NumPy since then."""
     values: set[str] = field(default_factory=set)
-    has_hidden_operands: bool = False
-    """Whether the unit has used a value that is not among its arguments."""
+    hidden_values: set[str] = field(default_factory=set)
+    """Those that a unit has used, although they are not among its arguments."""
     results: list[str] = field(default_factory=list)
     """Hashes."""
 
@@ -48,15 +49,18 @@ def hashes_of(result: Any) -> list[str]:
         return [f"{tensor_digest(one.contiguous())} {list(one.shape)}" for one in dense]
 
 
+def _is_unit(module: nn.Module) -> bool:
+    return bool(list(module.parameters())) or has_after_step(module) or has_backward_hooks(module)
+
+
 class Trial(Shell):
     sees_into_units = True
 
     def __init__(self, hollow: Hollow, anatomy: Anatomy, blocks: Sequence[str], seed: Callable[[int], None]) -> None:
         """`seed` is called before each call, with its number."""
         model = hollow.model
-        outer = {module for block in blocks for module in ancestors(model, block).values()}
-        inner = {path: module for path, module in model.named_modules() if module not in outer}
-        units = {path: module for path, module in inner.items() if list(module.parameters()) or has_after_step(module)}
+        self._outer = {path: module for block in blocks for path, module in ancestors(model, block).items()}
+        units = {path: module for path, module in model.named_modules() if path not in self._outer and _is_unit(module)}
         super().__init__(anatomy, units, {})
         self.calls: list[Seen] = []
         self._hollow, self._blocks, self._seed = hollow, blocks, seed
@@ -68,6 +72,10 @@ class Trial(Shell):
         """What autograd has saved since the last change of block."""
         self._left_values: dict[str, tuple[str, str]] = {}
         """By the name of each value that a unit has left in an attribute: the paths of the two."""
+        self._assignable = {path: assignable(unit, path, self._outer) for path, unit in units.items()}
+        """By unit: the paths of the attributes that it may set, or has set."""
+        self._reads: set[tuple[int, str]] = set()
+        """Of attributes outside the calls: the `id` of the module, and the name."""
         self._generators: object = None
 
     def run(self, inputs: Sequence[Any]) -> None:
@@ -75,7 +83,7 @@ class Trial(Shell):
         args, kwargs = model_arguments(self.anatomy.model, inputs)
         self.values.describe((args, kwargs), names_for(INPUT), ())
         self._generators = other_generators()
-        with torch.autograd.graph.saved_tensors_hooks(self._save, self._load):
+        with torch.autograd.graph.saved_tensors_hooks(self._save, self._load), noting_reads(self._note_read):
             output = self._run_forward(args, kwargs)
         code = inspect.unwrap(type(self.anatomy.model).forward).__code__
         end = self._begin("", f"{code.co_filename}, line {code.co_firstlineno}:\n    def forward", False, None)
@@ -94,7 +102,7 @@ class Trial(Shell):
         if modules:
             self._fill(own := self.anatomy.tensors_of(modules[call.name]))
             seen.tensors |= own
-        before = {path: dict(vars(module)) for path, module in modules.items()}
+        before = snapshot(watched := self._outer | modules if modules else {})
         call.begin()
         self._seed(number := len(self.calls) - 1)
         self._current = seen
@@ -102,15 +110,15 @@ class Trial(Shell):
         self._current, self._generators = None, other_generators()
         with without_modes():
             call.entry(result, str(number), self.values, self.anatomy.model)
-            self._note_attributes(call, str(number), modules, before)
+            self._note_attributes(call, str(number), before, snapshot(watched))
         seen.results = hashes_of(result)
         return result
 
     def on_constant(self, operands: Sequence[Tensor]) -> None:
         if self._current:
-            known = len(self._current.values)
+            known = set(self._current.values)
             self._use(self._current, operands)
-            self._current.has_hidden_operands |= len(self._current.values) > known
+            self._current.hidden_values |= self._current.values - known
         else:
             self._fill(paths := self.paths_of(operands))
             self._constants |= paths
@@ -127,15 +135,16 @@ class Trial(Shell):
         self._fill(paths := self.paths_of(operands))
         seen.tensors |= paths
 
-    def _note_attributes(
-        self, call: Call, key: str, modules: Mapping[str, nn.Module], before: Mapping[str, Mapping[str, Any]]
-    ) -> None:
-        for prefix, module in modules.items():
-            for name, value in vars(module).items():
-                if value is not before[prefix].get(name) and (tensors := tensors_in(value)):
-                    self.values.describe(value, names_for(f"{key}/{prefix}.{name}"), call.operands)
-                    names = filter(None, map(self.values.name_of, tensors))
-                    self._left_values |= dict.fromkeys(names, (call.name, f"{prefix}.{name}"))
+    def _note_read(self, module: nn.Module, name: str) -> None:
+        if not self._is_in_a_call:
+            self._reads.add((id(module), name))
+
+    def _note_attributes(self, call: Call, key: str, before: Mapping[str, Any], after: Mapping[str, Any]) -> None:
+        for path in changed(before, after):
+            self._assignable[call.name].add(path)
+            self.values.describe(after[path][0], names_for(f"{key}/{path}"), call.operands)
+            for name in filter(None, map(self.values.name_of, tensors_in(after[path][0]))):
+                self._left_values.setdefault(name, (call.name, path))
 
     def _fill(self, paths: frozenset[str] | set[str]) -> None:
         if missing := (paths & self._hollow.tensors.keys()) - self._filled:
@@ -187,7 +196,7 @@ class Trial(Shell):
                 path for path in dict.fromkeys(modules) if set(modules).isdisjoint(ancestors(self.anatomy.model, path))
             ]
             tensors = tensors.union(*map(self._tensors_at, modules))
-            is_plain = not any(seen.has_hidden_operands for seen in calls)
+            is_plain = not any(seen.hidden_values for seen in calls)
             found.append(Layer(block, tuple(modules), frozenset(tensors), may_skip_replay=is_plain))
         units = dict.fromkeys(
             [*(seen.name for seen in self.calls if seen.is_unit), *(path for layer in found for path in layer.modules)]
@@ -241,19 +250,25 @@ class Trial(Shell):
     def with_values(self, outline: Outline, field: str) -> Outline:
         """Sets a field of each layer to the names of the values that cross the cut after it."""
         keys, crossing = self.keys(outline), [set[str]() for _ in outline.layers]
-        left = {unit: set(paths) for unit, paths in outline.left.items()}
+        left, hidden = dict[str, tuple[str, ...]](), dict[str, tuple[str, ...]]()
+        used = {self._left_values.get(name) for seen in self.calls for name in seen.hidden_values}
+        for unit in outline.units:
+            paths = sorted(self._assignable[unit].union(outline.left.get(unit, ()), outline.hidden.get(unit, ())))
+            read = {path for path in paths if self._was_read(path) or (unit, path) in used}
+            left[unit] = tuple(path for path in paths if path in read or path in outline.left.get(unit, ()))
+            hidden[unit] = tuple(path for path in paths if path not in left[unit])
         for (user, _), seen in zip(keys, self.calls, strict=True):
             for name in seen.values:
                 number, _, rest = name.partition("/")
                 maker, key = (0, INPUT) if number == INPUT else keys[int(number)]
                 for layer in range(maker, user):
                     crossing[layer].add(f"{key}/{rest}")
-                if name in self._left_values:
-                    left.setdefault(self._left_values[name][0], set()).add(self._left_values[name][1])
         layers = (
             msgspec.structs.replace(one, **{field: frozenset(names)})
             for one, names in zip(outline.layers, crossing, strict=True)
         )
-        return msgspec.structs.replace(
-            outline, layers=tuple(layers), left={unit: tuple(sorted(paths)) for unit, paths in left.items()}
-        )
+        return msgspec.structs.replace(outline, layers=tuple(layers), left=left, hidden=hidden)
+
+    def _was_read(self, path: str) -> bool:
+        module, name = place(self.anatomy.model, path)
+        return (id(module), name) in self._reads
