@@ -15,7 +15,7 @@ from unbroken.numerics.step_result import StepStats
 from unbroken.plan import butterfly
 from unbroken.plan.costs import Costs
 from unbroken.plan.layout import Layout
-from unbroken.plan.offload import Offloader, SpeedEstimator, offload_peers
+from unbroken.plan.offload import Offloader, SpeedEstimator, adjacent_peers, offload_peers
 from unbroken.plan.schedule import Pass, PassKind, successor
 from unbroken.plan.scheduler import PassScheduler, Queues, pass_queues
 from unbroken.preflight.profile import JobProfile
@@ -75,7 +75,8 @@ class Host:
         self._busy_until = self._network_until = step.now
         self._scheduler, peers = PassScheduler(step.layout, queues), offload_peers(step.layout, name)
         capacity = step.costs.memory_budget(step.layout, self.stage, MEMORY, repairs=True).offloads
-        self.offloads = Offloader(1, self._scheduler, pace, peers, capacity)
+        rerouting = adjacent_peers(step.layout, name), step.routes if step.layout.bidirectional else ()
+        self.offloads = Offloader(1, self._scheduler, pace, peers, capacity, *rerouting)
         stand_in: Any = self
         reports, seq = LoadReports(stand_in, 0, peers), SequenceNumber(0, 1)
         self._router = Router(stand_in, stand_in, seq, step.routes, None, reports, self.offloads, stand_in)
@@ -94,6 +95,9 @@ class Host:
 
     def __contains__(self, key: Key) -> bool:
         return key in self._inbox
+
+    def __iter__(self) -> Iterator[Key]:
+        return iter(self._inbox)
 
     def take(self, generation: int, key: Key, device: object) -> Message:
         return self._inbox.pop(key)
@@ -153,14 +157,14 @@ class Host:
         while not_started or in_progress or router.awaited:
             if router.has_offload_work():
                 router.do_offload_work(self)
-            elif ready := self._scheduler.take(router, idle=False):
+            elif ready := self._scheduler.take(router.arrived(), idle=False):
                 yield from self._run_pass(ready)
             elif key := next(filter(self.__contains__, in_progress), None):
                 yield from self._advance(in_progress.pop(key), in_progress)
             elif (chunk := next(filter(self.offloads.has_finished, not_started), None)) is not None:
                 not_started.remove(chunk)
                 yield from self._advance(self._all_reduce(chunk), in_progress)
-            elif deferred := self._scheduler.take(router, idle=True):
+            elif deferred := self._scheduler.take((), idle=True):
                 yield from self._run_pass(deferred)
             else:
                 yield None
@@ -178,7 +182,7 @@ class Host:
         yield work
         if following := successor(pass_, len(step.routes)):
             router.send(following, (cost.output if pass_.kind == PassKind.FORWARD else cost.input,), made_by=pass_)
-        self.offloads.record(pass_, split, step.now - began, arrived=router)
+        self.offloads.record(pass_, split, step.now - began, router.arrived)
         self.seconds.update(passes=step.now - began, work=work)
         self.passes.append((pass_, began, step.now))
 

@@ -1,6 +1,6 @@
 """A stand-in for comm/transport.py: messages between workers, and the pings that tell whether a peer is in reach."""
 
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import TYPE_CHECKING, TypeVar
 
 from tests.simulation.world import DEADLINE
@@ -80,6 +80,9 @@ class Transport:
 
     def __contains__(self, key: Key) -> bool:
         return key in self.messages
+
+    def __iter__(self) -> Iterator[Key]:
+        return iter(list(self.messages))
 
     def wait(self, generation: int, ready: Callable[[], T | None]) -> T:
         while generation == self.generation:

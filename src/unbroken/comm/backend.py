@@ -31,7 +31,7 @@ class Backend:
     def open(self, generation: int, device: torch.device) -> None:
         """Blocks until the all-reduces can run."""
 
-    def send(self, generation: int, peer: str, key: Key, tensors: Tensors = ()) -> None:
+    def send(self, generation: int, peer: str, key: Key, tensors: Tensors = (), note: bytes = b"") -> None:
         """Sends activations or their gradients, without blocking. They may overtake earlier messages."""
         raise NotImplementedError
 
@@ -60,13 +60,13 @@ class ZeroMQBackend(Backend):
     ) -> AllReduce:
         return AllReduce(self._transport, generation, name, members, bucket)
 
-    def send(self, generation: int, peer: str, key: Key, tensors: Tensors = ()) -> None:
+    def send(self, generation: int, peer: str, key: Key, tensors: Tensors = (), note: bytes = b"") -> None:
         device, transport = default_device(), self._transport
         if not device.runs_ahead or peer == transport.me:
-            return transport.send(generation, peer, key, tensors)
+            return transport.send(generation, peer, key, tensors, note)
 
         def send() -> None:
             with suppress(Abandoned):  # The training thread learns that from its next wait.
-                transport.send(generation, peer, key, tensors)
+                transport.send(generation, peer, key, tensors, note)
 
         return device.when_done(send)

@@ -17,7 +17,7 @@ import select
 import threading
 import time
 from collections import Counter
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any, TypeVar
@@ -265,6 +265,10 @@ class Transport:
 
     def __contains__(self, key: object) -> bool:
         return key in self._messages
+
+    def __iter__(self) -> Iterator[Key]:
+        """The keys of the messages that have arrived, and have not been taken."""
+        return iter(list(self._messages))
 
     def wait(self, generation: int, ready: Callable[[], T | None], every_ms: int | None = None) -> T:
         """Calls `ready` whenever a message arrives, and also `every_ms`, until it returns something other than None."""

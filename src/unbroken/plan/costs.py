@@ -9,7 +9,7 @@ from typing import Generic, NamedTuple, TypeVar
 import numpy
 from numpy.typing import NDArray
 
-from unbroken.plan.layout import Layout
+from unbroken.plan.layout import BESIDE, Layout
 from unbroken.plan.offload import offload_peers
 from unbroken.preflight.profile import Cost, JobProfile, LayerProfile
 
@@ -223,7 +223,8 @@ class Costs:
         free -= repairs * self.repair_memory(layout, stage)
         # One offloaded micro-batch runs at a time. The others hold their messages: before running, or for a repair.
         running = int(max(self.chunk(chunk.start, chunk.stop).activations for chunk in chunks))
-        most_peers = len(offload_peers(layout, layout.dp_groups[stage][0]))  # No rank has more than rank 0.
+        # No rank has a longer row than rank 0, which lacks only the adjacent peers on one side.
+        most_peers = len(offload_peers(layout, layout.dp_groups[stage][0])) + BESIDE
         messages = most_peers * max(self.bytes_at_cut[c.start] + self.bytes_at_cut[c.stop] for c in chunks) + 1
         offloads = min(max(free - running, 0) // 2 // messages, max(layout.quotas[stage]))
         return MemoryBudget(repairs, offloads, free - (running + offloads * messages if offloads else 0))

@@ -15,6 +15,8 @@ Quotas = tuple[tuple[int, ...], ...]
 """`quotas[stage][rank]` is how many micro-batches this member of a data-parallel group runs in a step."""
 
 GOLDEN = (5**0.5 - 1) / 2
+BESIDE = 1
+"""How many ranks a micro-batch may stray from its route, by new quotas or by being rerouted within a step."""
 
 
 class LayoutConfig(msgspec.Struct, frozen=True):
@@ -137,8 +139,8 @@ class Layout(msgspec.Struct, frozen=True):
         taken = Counter(worker for stage in range(len(self.dp_groups)) for worker in self.owners(stage)[:count])
         return msgspec.structs.replace(self, quotas=tuple(tuple(taken[w] for w in group) for group in self.dp_groups))
 
-    def neighbours(self, worker: str, routes: Routes, beside: int = 1) -> set[str]:
-        """The workers that `worker` trades activations with, and those `beside` them, which new quotas may bring in."""
+    def neighbours(self, worker: str, routes: Routes, beside: int = BESIDE) -> set[str]:
+        """The workers that `worker` trades activations with, and those `beside` them, who may take their place."""
         found, stage = set[str](), self.stage_of(worker)
         for index in (index for index, chunk in enumerate(self.chunks) if chunk.stage == stage):
             micro_batches = [m for m, owner in enumerate(routes[index]) if owner == worker]

@@ -1,8 +1,13 @@
-"""Work stealing within a step: a worker that has fallen behind offloads micro-batches to a peer replica that is ahead.
+"""Work stealing within a step: a worker that has fallen behind moves micro-batches to a peer replica that is ahead.
 
-The unit is one micro-batch in one model chunk, once both its input and its output's gradient have arrived. The sender
-discards its own forward pass, as if that had been lost, and the peer runs both passes, as in a repair. The result goes
-back through the sender, so no other worker needs to know. journal/offloading.md has the designs that lost to this one.
+The unit is one micro-batch in one model chunk, and it can move at two moments:
+
+- **Rerouted,** when its input has arrived. That wastes no work. The peer takes the owner's place between the
+  neighbouring stages, so it must be of an adjacent rank, to which those stages are connected anyway.
+- **Offloaded,** when its output's gradient has arrived too. The owner discards its forward pass, as if that had been
+  lost, and the peer runs both passes, as in a repair. The result goes back through the owner, so any peer will do.
+
+journal/rerouting.md and journal/offloading.md have the designs that lost to this one.
 
 Load reports cost processor time, so a worker sends none until its step is taking longer than usual. It then asks some
 peers for help. A peer that is ahead offers to take some chunks' micro-batches. The peer's gradient sums for those
@@ -11,30 +16,39 @@ other works as steadily as itself, so a worker reports again only when that has 
 """
 
 import math
-from collections.abc import Container, Sequence
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import msgspec
 
 from unbroken.plan.butterfly import hops
-from unbroken.plan.layout import Layout
+from unbroken.plan.layout import BESIDE, Layout, Routes
 from unbroken.plan.schedule import TRAITS, Pass, PassKind
 from unbroken.plan.scheduler import PassScheduler
 from unbroken.preflight.profile import JobProfile
 
 _MIN_IMBALANCE = 1.3
 """A sender must have this many times its peer's work left, since a forward pass is wasted and speeds do not last."""
+_MIN_REROUTE_IMBALANCE, _REROUTE_MARGIN = 1.1, 1.5
+"""The same for rerouting. The lead that remains must also be this many times the peer's time for the micro-batch."""
 _MIN_SECONDS = 0.02
 """A smaller gain is not worth a message."""
 _TOLERANCE = 0.25
 """A helper reports again when its last report is off by this share of its work left. A worker that asks, by twice."""
 _LATE_FACTOR, _MIN_PROGRESS = 1.03, 0.1
 """A worker asks for help if its passes will take this many times their usual time, once this share of them is done."""
+_EARLY_LATE_FACTOR = 1.03
+_ADJACENT_TOLERANCE = 0.1
 _PEERS_ASKED_AT_ONCE = 8
 _AVERAGING_SHARE = 0.5
 """A worker's speed is averaged over this share of a step's work. With less, work goes to whoever was just lucky."""
 _RECENT_WEIGHT, _LAST_STEP_WEIGHT = 0.7, 0.35
 """The weight of that average against the worker's usual speed, and the weight of each new step in its usual speed."""
+
+
+Arrived = Callable[[], Collection[Pass]]
+"""Lists the passes whose inputs have arrived."""
 
 
 class LoadReport(msgspec.Struct, frozen=True, array_like=True):
@@ -54,12 +68,31 @@ class LoadReport(msgspec.Struct, frozen=True, array_like=True):
     """The (chunk, micro-batch) pairs that the worker has offloaded to this peer since its last report."""
     offered: frozenset[int]
     """The chunks of which the worker accepts micro-batches from this peer."""
+    rerouted: tuple[tuple[int, int], ...] = ()
+    """Like `offloaded`."""
+
+
+class Move(NamedTuple):
+    peer: str
+    pass_: Pass
+    """The micro-batch's next pass."""
+    is_reroute: bool
+
+
+def adjacent_peers(layout: Layout, worker: str) -> list[str]:
+    """The peer replicas to which a worker may reroute. GPipe has memory for no further micro-batch in flight."""
+    if TRAITS[layout.schedule].forwards_first:
+        return []
+    dp_group = layout.dp_groups[layout.stage_of(worker)]
+    rank = dp_group.index(worker)
+    return [peer for peer in dp_group[max(rank - BESIDE, 0) : rank + BESIDE + 1] if peer != worker]
 
 
 def offload_peers(layout: Layout, worker: str) -> list[str]:
-    """The peer replicas in the worker's row of the all-reduce, to which it is connected anyway."""
+    """The adjacent peer replicas, and those in the worker's row of the all-reduce, to which it is connected anyway."""
     first_hop = hops(layout.dp_groups[layout.stage_of(worker)], worker, range(0))[:1]
-    return sorted({piece.peer for hop in first_hop for piece in (*hop.gives, *hop.takes)})
+    row = {piece.peer for hop in first_hop for piece in (*hop.gives, *hop.takes)}
+    return sorted(row.union(adjacent_peers(layout, worker)))
 
 
 class SpeedEstimator:
@@ -126,6 +159,7 @@ class _Peer:
     # The micro-batches offloaded to the peer: their number, and those that no report has announced yet.
     offloads: int = 0
     unreported: tuple[tuple[int, int], ...] = ()
+    unreported_reroutes: tuple[tuple[int, int], ...] = ()
 
     def is_willing(self) -> bool:
         return bool(self.heard.offered and self.heard.micro_batch_seconds and self.offloads < self.heard.capacity)
@@ -135,30 +169,48 @@ class Offloader:
     """One worker's side of the offloading protocol for one step. It has no sockets or clocks."""
 
     def __init__(
-        self, seq: int, scheduler: PassScheduler, speed: SpeedEstimator, peers: Sequence[str], capacity: int
+        self,
+        seq: int,
+        scheduler: PassScheduler,
+        speed: SpeedEstimator,
+        peers: Sequence[str],
+        capacity: int,
+        adjacent: Sequence[str] = (),
+        two_way_routes: Routes = (),
     ) -> None:
-        """Each peer keeps to this worker's `capacity` by itself, since it may offload many times between reports."""
+        """Each peer keeps to this worker's `capacity` by itself, since it may offload many times between reports.
+
+        Only the `adjacent` ones of the `peers` are rerouted to, and never the one that has the micro-batch in the other
+        direction of `two_way_routes`.
+        """
+        self.rerouted_here: set[tuple[int, int]] = set()
+        """The (chunk, micro-batch) pairs that peers have rerouted to this worker."""
+        self._adjacent, self._two_way_routes = adjacent, two_way_routes
+        self._backlog = scheduler.chunks_with_backlog()
+        """It only shrinks, since a peer's sums may be final once a chunk has left it."""
         self.senders: dict[tuple[int, int], str] = {}
         """For each (chunk, micro-batch) offloaded to this worker, the peer that it came from."""
         self._seq, self._scheduler, self._speed, self._capacity = seq, scheduler, speed, capacity
         self._peers = {name: _Peer() for name in peers}
         first = seq * _PEERS_ASKED_AT_ONCE % max(len(peers), 1)
-        self._not_asked = [*peers[first:], *peers[:first]]
+        self._not_asked = [name for name in (*peers[first:], *peers[:first]) if name not in adjacent]
+        self._adjacent_not_asked = adjacent
         self._involved: dict[str, _Peer] = {}
         """The peers that this worker has asked for help, or that have asked it."""
         self._final_chunks: set[int] = set()
         self._quota_work = self._work_left = speed.work_left(scheduler)
         self._work_done = self._seconds = 0.0
 
-    def record(self, pass_: Pass, split: bool, seconds: float, arrived: Container[Pass]) -> None:
+    def record(self, pass_: Pass, split: bool, seconds: float, arrived: Arrived) -> None:
         """Notes a finished pass, and picks peers to ask for help if the step is running late."""
         work = self._speed.record(pass_, split, seconds)
         self._work_done, self._work_left = self._work_done + work, self._work_left - work
         self._seconds += seconds
-        if self._not_asked and self._needs_more_help() and self._scheduler.offloadable(arrived):
-            for name in self._not_asked[:_PEERS_ASKED_AT_ONCE]:
-                peer = self._involved[name] = self._peers[name]
-                peer.is_asked = True
+        if self._adjacent_not_asked and self._is_late(_EARLY_LATE_FACTOR):
+            self._ask(self._adjacent_not_asked)
+            self._adjacent_not_asked = ()
+        if self._not_asked and self._needs_more_help() and self._scheduler.offloadable(arrived()):
+            self._ask(self._not_asked[:_PEERS_ASKED_AT_ONCE])
             del self._not_asked[:_PEERS_ASKED_AT_ONCE]
 
     def reports_to_send(self, is_last: bool = False) -> dict[str, LoadReport]:
@@ -169,18 +221,20 @@ class Offloader:
         if not self._involved:
             return {}
         left, micro_batch_seconds = self._seconds_left(), self._speed.slowdown * self._speed.micro_batch_work or None
-        tolerance = max(_TOLERANCE * left, self._chunk_seconds(), _MIN_SECONDS)
-        backlog, reports = self._scheduler.chunks_with_backlog(), {}
+        least_tolerance, reports = max(self._chunk_seconds(), _MIN_SECONDS), {}
+        self._backlog &= self._scheduler.chunks_with_backlog()
         for name, peer in self._involved.items():
-            request = backlog if peer.is_asked else _NO_REPORT.requested
-            offering = self._should_offer(peer, left, tolerance)
+            tolerance = max((_ADJACENT_TOLERANCE if name in self._adjacent else _TOLERANCE) * left, least_tolerance)
+            request = self._backlog if peer.is_asked else _NO_REPORT.requested
+            offering = self._should_offer(name, left, tolerance)
             requesting = peer.sent.requested if is_last else self._should_request(peer, request, left - 2 * tolerance)
-            if offering or requesting or peer.unreported:
+            if offering or requesting or peer.unreported or peer.unreported_reroutes:
                 offer = peer.sent.offered | (peer.heard.requested - self._final_chunks if offering else frozenset())
-                peer.sent = LoadReport(
-                    self._seq, left, micro_batch_seconds, self._capacity, request, peer.unreported, offer
+                moved = peer.unreported, offer, peer.unreported_reroutes
+                reports[name] = peer.sent = LoadReport(
+                    self._seq, left, micro_batch_seconds, self._capacity, request, *moved
                 )
-                reports[name], peer.unreported, peer.sent_at = peer.sent, (), self._seconds
+                peer.unreported, peer.unreported_reroutes, peer.sent_at = (), (), self._seconds
         return reports
 
     def receive(self, name: str, report: LoadReport) -> None:
@@ -191,31 +245,29 @@ class Offloader:
             for chunk, micro_batch in report.offloaded:
                 self.senders[chunk, micro_batch] = name
                 self._scheduler.add_offloaded(chunk, micro_batch)
-                self._work_left += self._speed.chunk_work(chunk)
+            for chunk, micro_batch in report.rerouted:
+                self.rerouted_here.add((chunk, micro_batch))
+                self._scheduler.add_rerouted(chunk, micro_batch)
+            self._work_left += sum(self._speed.chunk_work(chunk) for chunk, _ in report.offloaded + report.rerouted)
 
-    def choose(self, arrived: Container[Pass]) -> tuple[str, Pass] | None:
-        """A peer, and the next pass of a micro-batch that is worth offloading to it."""
-        if not (self._involved and (leads := self._leads())):
+    def choose(self, arrived: Arrived) -> Move | None:
+        """A micro-batch that is worth moving to a peer now."""
+        if not self._involved:
             return None
-        for pass_ in reversed(self._scheduler.offloadable(arrived)):
-            gains = [
-                (lead - self._seconds_on(name, pass_), name)
-                for name, lead in leads.items()
-                if pass_.chunk in self._peers[name].heard.offered & self._peers[name].sent.requested
-            ]
-            if gains:
-                gain, name = max(gains)
-                return (name, pass_) if gain > 0 else None
+        if leads := self._leads(self._adjacent, _MIN_REROUTE_IMBALANCE):
+            own = [pass_ for pass_ in self._scheduler.not_begun(arrived()) if pass_[:2] not in self.rerouted_here]
+            if move := self._best_move(own, leads, is_reroute=True):
+                return move
+        if leads := self._leads(self._involved, _MIN_IMBALANCE):
+            return self._best_move(self._scheduler.offloadable(arrived())[::-1], leads, is_reroute=False)
         return None
 
     def offload(self, name: str, pass_: Pass) -> None:
         """Gives a micro-batch to a peer, which learns of that from the next load report."""
-        self._scheduler.remove(pass_)
-        self._work_left, peer = self._speed.work_left(self._scheduler), self._peers[name]
-        peer_left = self._left_by_now(peer.heard, peer.heard_at) + self._seconds_on(name, pass_)
-        peer.heard, peer.heard_at = msgspec.structs.replace(peer.heard, seconds_left=peer_left), self._seconds
-        peer.offloads += 1
-        peer.unreported += ((pass_.chunk, pass_.micro_batch),)
+        self._give(name, pass_).unreported += (pass_[:2],)
+
+    def reroute(self, name: str, forward: Pass) -> None:
+        self._give(name, forward).unreported_reroutes += (forward[:2],)
 
     def sender_of(self, pass_: Pass) -> str | None:
         """The peer on whose behalf this worker runs the pass. None for its own micro-batches."""
@@ -240,12 +292,44 @@ class Offloader:
         self._speed.usual_seconds = min(usual, before or self._seconds) if needed_help else usual
         return busy
 
-    def _needs_more_help(self) -> bool:
+    def _best_move(self, passes: Sequence[Pass], leads: dict[str, float], is_reroute: bool) -> Move | None:
+        """Considers only the first of the `passes` that some peer accepts."""
+        margin, routes = _REROUTE_MARGIN if is_reroute else 1, self._two_way_routes
+        for pass_ in passes:
+            gains = [
+                (lead - margin * self._seconds_on(name, pass_), name)
+                for name, lead in leads.items()
+                if pass_.chunk in self._peers[name].heard.offered & self._peers[name].sent.requested
+                if not (routes and routes[-1 - pass_.chunk][pass_.micro_batch] == name and is_reroute)
+            ]
+            if gains:
+                gain, name = max(gains)
+                return Move(name, pass_, is_reroute) if gain > 0 else None
+        return None
+
+    def _give(self, name: str, pass_: Pass) -> _Peer:
+        self._scheduler.remove(pass_)
+        self._work_left, peer = self._speed.work_left(self._scheduler), self._peers[name]
+        peer_left = self._left_by_now(peer.heard, peer.heard_at) + self._seconds_on(name, pass_)
+        peer.heard, peer.heard_at = msgspec.structs.replace(peer.heard, seconds_left=peer_left), self._seconds
+        peer.offloads += 1
+        return peer
+
+    def _ask(self, names: Sequence[str]) -> None:
+        for name in names:
+            peer = self._involved[name] = self._peers[name]
+            peer.is_asked = True
+
+    def _is_late(self, factor: float) -> bool:
         speed, left = self._speed, self._seconds_left()
         if self._work_done < speed.min_progress * self._quota_work or left <= 2 * _MIN_SECONDS:
             return False
-        is_late = self._seconds + left > _LATE_FACTOR * speed.usual_seconds + _MIN_SECONDS
-        return is_late and max(self._leads().values(), default=0.0) <= self._chunk_seconds()
+        return self._seconds + left > factor * speed.usual_seconds + _MIN_SECONDS
+
+    def _needs_more_help(self) -> bool:
+        if not self._is_late(_LATE_FACTOR):
+            return False
+        return max(self._leads(self._involved, _MIN_IMBALANCE).values(), default=0.0) <= self._chunk_seconds()
 
     def _should_request(self, peer: _Peer, request: frozenset[int], least_left: float) -> bool:
         """Whether the peer must hear of this `request`: it is new, or frees a sum, or has become far more urgent."""
@@ -255,20 +339,22 @@ class Offloader:
             return True
         return bool(request) and not peer.heard.offered and self._left_by_now(peer.sent, peer.sent_at) < least_left
 
-    def _should_offer(self, peer: _Peer, left: float, tolerance: float) -> bool:
+    def _should_offer(self, name: str, left: float, tolerance: float) -> bool:
         """Whether a peer that has asked for help should get an offer, or a newer figure for the seconds `left`."""
+        peer, imbalance = self._peers[name], _MIN_REROUTE_IMBALANCE if name in self._adjacent else _MIN_IMBALANCE
         if not (self._capacity and self._speed.slowdown) or peer.heard.requested <= self._final_chunks:
             return False
         if peer.sent.offered:
             return abs(left - self._left_by_now(peer.sent, peer.sent_at)) > tolerance
-        return _lead(left, self._left_by_now(peer.heard, peer.heard_at)) > self._chunk_seconds()
+        return _lead(left, self._left_by_now(peer.heard, peer.heard_at), imbalance) > self._chunk_seconds()
 
-    def _leads(self) -> dict[str, float]:
-        """For each peer that has offered help and is ahead, the seconds of work that it could usefully take."""
-        left = self._seconds_left()
-        willing = ((name, peer) for name, peer in self._involved.items() if peer.is_willing())
-        leads = ((name, _lead(self._left_by_now(peer.heard, peer.heard_at), left)) for name, peer in willing)
-        return {name: lead for name, lead in leads if lead > 0}
+    def _leads(self, names: Collection[str], imbalance: float) -> dict[str, float]:
+        """For each of these peers that has offered help and is ahead, the seconds of work that it could take."""
+        left, leads = self._seconds_left(), {}
+        for name in names:
+            if (peer := self._peers[name]).is_willing():
+                leads[name] = _lead(self._left_by_now(peer.heard, peer.heard_at), left, imbalance)
+        return {name: lead for name, lead in leads.items() if lead > 0}
 
     def _seconds_left(self) -> float:
         return self._speed.slowdown * max(self._work_left, 0.0)
@@ -285,5 +371,5 @@ class Offloader:
         return share * (self._peers[name].heard.micro_batch_seconds or 0.0)
 
 
-def _lead(helper_seconds_left: float, sender_seconds_left: float) -> float:
-    return sender_seconds_left - _MIN_IMBALANCE * helper_seconds_left - _MIN_SECONDS
+def _lead(helper_seconds_left: float, sender_seconds_left: float, imbalance: float) -> float:
+    return sender_seconds_left - imbalance * helper_seconds_left - _MIN_SECONDS

@@ -11,13 +11,14 @@ with limits of 2 and 1:
     stage 0    F0  F1  .   B0  F2  B1  F3  B2  .   B3
     stage 1    .   F0  B0  F1  B1  F2  B2  F3  B3
 
-The rule cannot deadlock. The in-flight limit admits a queue's lowest-numbered unfinished micro-batches, in any order,
-so the lowest of the whole step is always admitted. tests/plan checks that on random layouts.
+The rule cannot deadlock, in whatever order inputs arrive, and whichever replica runs a micro-batch. The last chunk
+finishes each micro-batch that it admits, so in the end it admits all that arrive. That frees every place in the chunk
+before it, and so on. tests/plan checks that on random layouts.
 """
 
 import math
 from collections import defaultdict, deque
-from collections.abc import Container, Iterable
+from collections.abc import Collection, Container, Iterable
 
 from unbroken.plan.layout import Layout, Routes
 from unbroken.plan.schedule import TRAITS, Pass, PassKind
@@ -46,26 +47,36 @@ class PassScheduler:
         self, layout: Layout, queues: Queues, done: Container[Pass] = (), deferred: Iterable[Pass] = ()
     ) -> None:
         """A step that resumes after a repair has passes that are `done`, and `deferred` weight passes that are not."""
-        self._queues, self._chunks = queues, layout.chunks
         self._forwards_first = TRAITS[layout.schedule].forwards_first
         self._chunk_count, self._pipelines = len(layout.chunks), layout.pipelines
         self._head_start = sum(layout.quotas[0]) + 2 * self._chunk_count if len(queues) == 1 else 0
         """The forward passes' bonus in `_ideal_tick`. With one chunk per stage, any of them beats any backward pass."""
-        self._most_in_memory = sum(layout.chunks[chunk].max_in_memory for chunk in queues)
         self._deferred = deque(deferred)
         self._offloaded: list[Pass] = []
         """The forward passes of micro-batches that peer replicas have offloaded to this worker."""
         self._offloaded_backward: Pass | None = None
-        self._waiting: dict[int, deque[int]] = {}
+        self._whole: set[Pass] = set()
+        """The backward passes of offloaded micro-batches, which are never split."""
+        self._waiting: dict[int, set[int]] = {}
         """By chunk, the micro-batches whose forward pass has not run."""
-        self._in_flight: dict[int, list[int]] = {}
+        self._in_flight: dict[int, set[int]] = {}
         """By chunk, the micro-batches between their forward and their backward pass."""
-        for chunk, queue in queues.items():
-            unfinished = [m for m in queue if Pass(chunk, m, BACKWARD) not in done]
-            self._waiting[chunk] = deque(m for m in unfinished if Pass(chunk, m, FORWARD) not in done)
-            self._in_flight[chunk] = [m for m in unfinished if Pass(chunk, m, FORWARD) in done]
+        self._limits: dict[int, int] = {}
+        self._first_split: dict[int, float] = {}
+        """By chunk, the micro-batch from which on backward passes are split."""
+        self._most_in_memory = 0
+        for index, queue in queues.items():
+            unfinished = {m for m in queue if Pass(index, m, BACKWARD) not in done}
+            self._in_flight[index] = {m for m in unfinished if Pass(index, m, FORWARD) in done}
+            self._waiting[index] = unfinished - self._in_flight[index]
+            # A worker may get more micro-batches than the largest quota, but memory is reserved for no more.
+            chunk = layout.chunks[index]
+            most = chunk.max_in_memory if self._forwards_first else max(layout.quotas[chunk.stage])
+            self._limits[index] = min(chunk.in_flight_limit, most)
+            self._most_in_memory += min(chunk.max_in_memory, most)
+            self._first_split[index] = queue[-chunk.split :][0] if chunk.split and queue else math.inf
 
-    def take(self, arrived: Container[Pass], idle: bool = True) -> Pass | None:
+    def take(self, arrived: Collection[Pass], idle: bool = True) -> Pass | None:
         """Removes and returns the pass to run now, given the passes whose input has `arrived`.
 
         A deferred weight pass runs only when memory requires it, or when no other pass can and the worker is `idle`.
@@ -87,15 +98,15 @@ class PassScheduler:
             return chosen
         self.remove(chosen)
         if chosen.kind == FORWARD:
-            self._in_flight[chosen.chunk].append(chosen.micro_batch)
+            self._in_flight[chosen.chunk].add(chosen.micro_batch)
         elif self.splits(chosen):
             self._deferred.append(chosen._replace(kind=WEIGHTS))
         return chosen
 
     def splits(self, pass_: Pass) -> bool:
         """Whether this is a backward pass that defers its weight gradients."""
-        split = self._chunks[pass_.chunk].split
-        return pass_.kind == BACKWARD and split > 0 and pass_.micro_batch in self._queues[pass_.chunk][-split:]
+        is_late = pass_.kind == BACKWARD and pass_.micro_batch >= self._first_split[pass_.chunk]
+        return is_late and pass_ not in self._whole
 
     @property
     def finished(self) -> bool:
@@ -114,52 +125,58 @@ class PassScheduler:
 
     def chunks_with_backlog(self) -> frozenset[int]:
         """The chunks in which more than one of this worker's own micro-batches is unfinished."""
-        return frozenset(c for c in self._queues if len(self._waiting[c]) + len(self._in_flight[c]) > 1)
+        return frozenset(c for c, waiting in self._waiting.items() if len(waiting) + len(self._in_flight[c]) > 1)
 
-    def offloadable(self, arrived: Container[Pass]) -> list[Pass]:
+    def offloadable(self, arrived: Iterable[Pass]) -> list[Pass]:
         """The next passes of the micro-batches that need no further message to finish, the most urgent first."""
         last = self._chunk_count - 1
-        passes = [Pass(chunk, m, BACKWARD) for chunk, begun in self._in_flight.items() if chunk < last for m in begun]
-        passes += [Pass(last, m, FORWARD) for m in self._waiting.get(last, ())]
-        return sorted((pass_ for pass_ in passes if not last or pass_ in arrived), key=self._ideal_tick)
+        if not last:
+            return [Pass(0, m, FORWARD) for m in sorted(self._waiting[0])]
+        own = filter(self._is_next, arrived)
+        return sorted((pass_ for pass_ in own if (pass_.kind == FORWARD) == (pass_.chunk == last)), key=self._ideal_tick)
+
+    def not_begun(self, arrived: Iterable[Pass]) -> list[Pass]:
+        """The forward passes whose input is here, the most urgent first. Of the first chunk's, only the last."""
+        passes = [pass_ for pass_ in arrived if pass_.kind == FORWARD and pass_.chunk and self._is_next(pass_)]
+        if first_chunk := self._waiting.get(0):
+            passes.append(Pass(0, max(first_chunk), FORWARD))
+        return sorted(passes, key=self._ideal_tick)
 
     def remove(self, pass_: Pass) -> None:
         """Takes a micro-batch out of the queue, given its next pass."""
         (self._waiting if pass_.kind == FORWARD else self._in_flight)[pass_.chunk].remove(pass_.micro_batch)
 
+    def add_rerouted(self, chunk: int, micro_batch: int) -> None:
+        """The micro-batch becomes one of this worker's own."""
+        self._waiting[chunk].add(micro_batch)
+
     def add_offloaded(self, chunk: int, micro_batch: int) -> None:
         self._offloaded.append(Pass(chunk, micro_batch, FORWARD))
+        self._whole.add(Pass(chunk, micro_batch, BACKWARD))
 
     def _memory_is_full(self) -> bool:
         return len(self._deferred) + sum(map(len, self._in_flight.values())) > self._most_in_memory
 
-    def _ready(self, arrived: Container[Pass]) -> list[Pass]:
+    def _is_next(self, pass_: Pass) -> bool:
+        """Whether this is the next pass of one of the worker's own micro-batches."""
+        return pass_.micro_batch in (self._waiting if pass_.kind == FORWARD else self._in_flight).get(pass_.chunk, ())
+
+    def _has_room(self, chunk: int) -> bool:
+        return len(self._in_flight[chunk]) < self._limits[chunk]
+
+    def _ready(self, arrived: Collection[Pass]) -> list[Pass]:
         ready = []
         for pass_ in self._offloaded:
             has_input = pass_.chunk == 0 or pass_ in arrived
             if has_input and (pass_.chunk == self._chunk_count - 1 or pass_._replace(kind=BACKWARD) in arrived):
                 ready.append(pass_)
-        for chunk in self._waiting:
-            if forward := self._next_forward(chunk, arrived):
-                ready.append(forward)
-        if self._forwards_first and any(self._waiting.values()):
-            return ready
-        for chunk, begun in self._in_flight.items():
-            for micro_batch in begun:
-                if (backward := Pass(chunk, micro_batch, BACKWARD)) in arrived:
-                    ready.append(backward)
+        if self._waiting.get(0) and self._has_room(0):
+            ready.append(Pass(0, min(self._waiting[0]), FORWARD))
+        only_forwards = self._forwards_first and any(self._waiting.values())
+        for pass_ in arrived:
+            if self._is_next(pass_) and (self._has_room(pass_.chunk) if pass_.kind == FORWARD else not only_forwards):
+                ready.append(pass_)
         return ready
-
-    def _next_forward(self, chunk: int, arrived: Container[Pass]) -> Pass | None:
-        in_flight, limit = self._in_flight[chunk], self._chunks[chunk].in_flight_limit
-        for skipped, micro_batch in enumerate(self._waiting[chunk]):
-            if skipped == limit:
-                break
-            forward = Pass(chunk, micro_batch, FORWARD)
-            if chunk == 0 or forward in arrived:
-                earlier = skipped + len([other for other in in_flight if other < micro_batch])
-                return forward if earlier < limit else None
-        return None
 
     def _ideal_tick(self, pass_: Pass) -> float:
         """When the pass would run if, at every tick, each pipeline took in a micro-batch and advanced by one chunk.

@@ -1,11 +1,16 @@
-"""Routes activations and their gradients between passes, including the passes of offloaded micro-batches.
+"""Routes activations and their gradients between passes, also when a micro-batch leaves its planned route.
 
-A worker that falls behind in a step offloads micro-batches to a peer replica, as plan/offload.py decides. The result
-returns through the micro-batch's owner, so the neighbouring stages need not know.
+plan/offload.py decides when it does. Inputs always go to the planned owner first, who alone may pass them on. So each
+micro-batch has exactly one worker in each chunk, and no two workers ever need to agree on that.
+
+    rerouted     the helper sends straight to the neighbouring stages. Its activations carry its name, which tells
+                 the next stage where to return the gradient.
+    offloaded    the result returns through the owner, so the neighbouring stages need not know.
 """
 
 from collections import Counter
 from collections.abc import Container, Sequence
+from typing import cast
 
 import msgspec
 import torch
@@ -20,6 +25,8 @@ from unbroken.plan.schedule import Pass, PassKind
 from unbroken.worker.attempt import Attempt
 
 _LOAD_REPORT = msgspec.msgpack.Decoder(LoadReport)
+_KINDS = tuple(PassKind)
+_PassKeys = list[tuple[int, int, int, int]]
 
 
 class LoadReports:
@@ -67,9 +74,17 @@ class Router:
         self._routes, self._repair, self._load_reports = routes, repair, load_reports
         self._offload_gradients: Tensors = ()
         """The inputs of the backward pass of the offloaded micro-batch that this worker is running."""
+        self._return_to: dict[Pass, str] = {}
+        """The previous stage's backward passes whose inputs must go to another worker than the planned one."""
 
     def __contains__(self, pass_: object) -> bool:
         return isinstance(pass_, Pass) and self._key(pass_) in self._transport
+
+    def arrived(self) -> list[Pass]:
+        """The passes whose inputs are here."""
+        number = self.seq.number
+        keys = [key for key in self._transport if key[0] == number and len(key) == 4 and type(key[1]) is int]
+        return [Pass(chunk, micro_batch, _KINDS[kind]) for _, chunk, micro_batch, kind in cast(_PassKeys, keys)]
 
     def take(self, pass_: Pass) -> Tensors:
         """The inputs of a pass.
@@ -86,28 +101,32 @@ class Router:
 
     def send(self, pass_: Pass, inputs: Tensors, made_by: Pass | None = None) -> None:
         """Sends `inputs` to the worker that runs `pass_`, or to the micro-batch's owner if `made_by` was offloaded."""
-        receiver = self._routes[pass_.chunk][pass_.micro_batch]
+        receiver, me = self._receiver(pass_), self._transport.me
         if made_by and (owner := self.offloads.sender_of(made_by)):
             if pass_.kind == PassKind.FORWARD:
                 return  # The owner sent these activations before it offloaded the micro-batch.
-            receiver = self._transport.me if pass_.chunk == made_by.chunk else owner
+            receiver = me if pass_.chunk == made_by.chunk else owner
         if not self._done_before_repair(pass_):
-            self._send(receiver, pass_, inputs)
+            is_rerouted = pass_.kind == PassKind.FORWARD and self._routes[pass_.chunk - 1][pass_.micro_batch] != me
+            self._send(receiver, pass_, inputs, return_here=is_rerouted)
 
     def has_offload_work(self) -> bool:
         """Whether `do_offload_work` has anything to do."""
         arrived = self._load_reports.next_sender() is not None or any(map(self.__contains__, self.awaited))
-        return arrived or self.offloads.choose(self) is not None
+        return arrived or self.offloads.choose(self.arrived) is not None
 
     def do_offload_work(self, attempt: Attempt) -> None:
-        """Reads load reports, forwards the results of offloaded micro-batches, and offloads one more if that pays."""
+        """Reads load reports, forwards the results of offloaded micro-batches, and moves one more if that pays."""
         while (peer := self._load_reports.next_sender()) is not None:
             self.offloads.receive(peer, self._load_reports.receive(peer, self._device))
         for pass_ in [pass_ for pass_ in self.awaited if pass_ in self]:
             self.awaited.remove(pass_)
             self.send(pass_, self._take(pass_))
-        if choice := self.offloads.choose(self):
-            self._offload(*choice, attempt)
+        if move := self.offloads.choose(self.arrived):
+            if move.is_reroute:
+                self._reroute(move.peer, move.pass_)
+            else:
+                self._offload(move.peer, move.pass_, attempt)
         self.send_load_reports()
 
     def send_load_reports(self) -> None:
@@ -129,6 +148,16 @@ class Router:
                 return backward, self._offload_gradients
         return None
 
+    def _reroute(self, peer: str, forward: Pass) -> None:
+        self.offloads.reroute(peer, forward)
+        if forward.chunk:  # The first chunk loads its own inputs.
+            inputs = self._take(forward)
+            # Two helpers in a row may have no connection, so their gradient comes back this way.
+            is_from_helper = _upstream(forward) in self._return_to
+            self._send(peer, forward, inputs, return_here=is_from_helper)
+            if is_from_helper:
+                self._await_result(forward)
+
     def _offload(self, peer: str, pass_: Pass, attempt: Attempt) -> None:
         """`pass_` is the micro-batch's next pass. If that is a backward pass, the peer redoes the forward pass too."""
         self.offloads.offload(peer, pass_)
@@ -139,12 +168,15 @@ class Router:
             if which.chunk or which != forward:  # The first chunk loads its own inputs.
                 self._send(peer, which, tensors)
         if pass_.chunk:
-            upstream = Pass(pass_.chunk - 1, pass_.micro_batch, PassKind.BACKWARD)
-            if (
-                not self._done_before_repair(upstream)
-                and self._routes[upstream.chunk][pass_.micro_batch] != self._transport.me
-            ):
-                self.awaited.add(upstream)
+            self._await_result(pass_)
+
+    def _await_result(self, moved: Pass) -> None:
+        upstream = _upstream(moved)
+        if not self._done_before_repair(upstream) and self._receiver(upstream) != self._transport.me:
+            self.awaited.add(upstream)
+
+    def _receiver(self, pass_: Pass) -> str:
+        return self._return_to.get(pass_) or self._routes[pass_.chunk][pass_.micro_batch]
 
     def _done_before_repair(self, pass_: Pass) -> bool:
         """Whether the pass was finished before the fault that this step repairs, and so needs no inputs."""
@@ -153,10 +185,19 @@ class Router:
     def _take(self, pass_: Pass) -> Tensors:
         if pass_.kind == PassKind.WEIGHTS or (pass_.kind, pass_.chunk) == (PassKind.FORWARD, 0):
             return ()
-        return self._transport.take(self.seq.generation, self._key(pass_), self._device).tensors
+        message = self._transport.take(self.seq.generation, self._key(pass_), self._device)
+        if message.note:
+            self._return_to[_upstream(pass_)] = message.note.decode()
+        return message.tensors
 
-    def _send(self, receiver: str, pass_: Pass, inputs: Tensors) -> None:
-        self._backend.send(self.seq.generation, receiver, self._key(pass_), inputs)
+    def _send(self, receiver: str, pass_: Pass, inputs: Tensors, return_here: bool = False) -> None:
+        note = self._transport.me.encode() if return_here else b""
+        self._backend.send(self.seq.generation, receiver, self._key(pass_), inputs, note)
 
     def _key(self, pass_: Pass) -> Key:
         return (self.seq.number, pass_.chunk, pass_.micro_batch, int(pass_.kind))
+
+
+def _upstream(pass_: Pass) -> Pass:
+    """The backward pass of the same micro-batch in the chunk before."""
+    return Pass(pass_.chunk - 1, pass_.micro_batch, PassKind.BACKWARD)
