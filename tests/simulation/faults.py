@@ -31,6 +31,8 @@ OFFLOAD_POINTS = (
     "offloaded forward",
     "offloaded backward",
     "offload result",
+    "rerouted forward",
+    "rerouted backward",
     "new quotas",
 )
 

@@ -183,8 +183,8 @@ class Offloader:
         Only the `adjacent` ones of the `peers` are rerouted to, and never the one that has the micro-batch in the other
         direction of `two_way_routes`.
         """
-        self.rerouted_here: set[tuple[int, int]] = set()
-        """The (chunk, micro-batch) pairs that peers have rerouted to this worker."""
+        self.rerouted_from: dict[tuple[int, int], str] = {}
+        """For each (chunk, micro-batch) rerouted to this worker, the peer that it came from."""
         self._adjacent, self._two_way_routes = adjacent, two_way_routes
         self._backlog = scheduler.chunks_with_backlog()
         """It only shrinks, since a peer's sums may be final once a chunk has left it."""
@@ -246,7 +246,7 @@ class Offloader:
                 self.senders[chunk, micro_batch] = name
                 self._scheduler.add_offloaded(chunk, micro_batch)
             for chunk, micro_batch in report.rerouted:
-                self.rerouted_here.add((chunk, micro_batch))
+                self.rerouted_from[chunk, micro_batch] = name
                 self._scheduler.add_rerouted(chunk, micro_batch)
             self._work_left += sum(self._speed.chunk_work(chunk) for chunk, _ in report.offloaded + report.rerouted)
 
@@ -255,7 +255,7 @@ class Offloader:
         if not self._involved:
             return None
         if leads := self._leads(self._adjacent, _MIN_REROUTE_IMBALANCE):
-            own = [pass_ for pass_ in self._scheduler.not_begun(arrived()) if pass_[:2] not in self.rerouted_here]
+            own = [pass_ for pass_ in self._scheduler.not_begun(arrived()) if pass_[:2] not in self.rerouted_from]
             if move := self._best_move(own, leads, is_reroute=True):
                 return move
         if leads := self._leads(self._involved, _MIN_IMBALANCE):

@@ -102,10 +102,12 @@ class Router:
     def send(self, pass_: Pass, inputs: Tensors, made_by: Pass | None = None) -> None:
         """Sends `inputs` to the worker that runs `pass_`, or to the micro-batch's owner if `made_by` was offloaded."""
         receiver, me = self._receiver(pass_), self._transport.me
-        if made_by and (owner := self.offloads.sender_of(made_by)):
+        if made_by and made_by.chunk == pass_.chunk:  # The backward pass starts from the loss.
+            receiver = me
+        elif made_by and (owner := self.offloads.sender_of(made_by)):
             if pass_.kind == PassKind.FORWARD:
                 return  # The owner sent these activations before it offloaded the micro-batch.
-            receiver = me if pass_.chunk == made_by.chunk else owner
+            receiver = owner
         if not self._done_before_repair(pass_):
             is_rerouted = pass_.kind == PassKind.FORWARD and self._routes[pass_.chunk - 1][pass_.micro_batch] != me
             self._send(receiver, pass_, inputs, return_here=is_rerouted)
