@@ -28,18 +28,16 @@ from unbroken.plan.schedule import TRAITS, Pass, PassKind
 from unbroken.plan.scheduler import PassScheduler
 from unbroken.preflight.profile import JobProfile
 
-_MIN_IMBALANCE = 1.3
-"""A sender must have this many times its peer's work left, since a forward pass is wasted and speeds do not last."""
-_MIN_REROUTE_IMBALANCE, _REROUTE_MARGIN = 1.1, 1.5
-"""The same for rerouting. The lead that remains must also be this many times the peer's time for the micro-batch."""
+_OFFLOAD_IMBALANCE, _REROUTE_IMBALANCE = 1.3, 1.1
+"""A sender must have this many times its peer's work left, since speeds do not last. An offload also wastes a pass."""
+_OFFLOAD_MARGIN, _REROUTE_MARGIN = 1.4, 0.7
+"""The lead that remains must be this many times what the peer needs for the micro-batch."""
 _MIN_SECONDS = 0.02
 """A smaller gain is not worth a message."""
 _TOLERANCE = 0.25
 """A helper reports again when its last report is off by this share of its work left. A worker that asks, by twice."""
 _LATE_FACTOR, _MIN_PROGRESS = 1.03, 0.1
 """A worker asks for help if its passes will take this many times their usual time, once this share of them is done."""
-_EARLY_LATE_FACTOR = 1.03
-_ADJACENT_TOLERANCE = 0.1
 _PEERS_ASKED_AT_ONCE = 8
 _AVERAGING_SHARE = 0.5
 """A worker's speed is averaged over this share of a step's work. With less, work goes to whoever was just lucky."""
@@ -206,7 +204,7 @@ class Offloader:
         work = self._speed.record(pass_, split, seconds)
         self._work_done, self._work_left = self._work_done + work, self._work_left - work
         self._seconds += seconds
-        if self._adjacent_not_asked and self._is_late(_EARLY_LATE_FACTOR):
+        if self._adjacent_not_asked and self._is_late():
             self._ask(self._adjacent_not_asked)
             self._adjacent_not_asked = ()
         if self._not_asked and self._needs_more_help() and self._scheduler.offloadable(arrived()):
@@ -221,10 +219,9 @@ class Offloader:
         if not self._involved:
             return {}
         left, micro_batch_seconds = self._seconds_left(), self._speed.slowdown * self._speed.micro_batch_work or None
-        least_tolerance, reports = max(self._chunk_seconds(), _MIN_SECONDS), {}
+        tolerance, reports = max(_TOLERANCE * left, self._chunk_seconds(), _MIN_SECONDS), {}
         self._backlog &= self._scheduler.chunks_with_backlog()
         for name, peer in self._involved.items():
-            tolerance = max((_ADJACENT_TOLERANCE if name in self._adjacent else _TOLERANCE) * left, least_tolerance)
             request = self._backlog if peer.is_asked else _NO_REPORT.requested
             offering = self._should_offer(name, left, tolerance)
             requesting = peer.sent.requested if is_last else self._should_request(peer, request, left - 2 * tolerance)
@@ -254,11 +251,11 @@ class Offloader:
         """A micro-batch that is worth moving to a peer now."""
         if not self._involved:
             return None
-        if leads := self._leads(self._adjacent, _MIN_REROUTE_IMBALANCE):
+        if leads := self._leads(self._adjacent, _REROUTE_IMBALANCE):
             own = [pass_ for pass_ in self._scheduler.not_begun(arrived()) if pass_[:2] not in self.rerouted_from]
             if move := self._best_move(own, leads, is_reroute=True):
                 return move
-        if leads := self._leads(self._involved, _MIN_IMBALANCE):
+        if leads := self._leads(self._involved, _OFFLOAD_IMBALANCE):
             return self._best_move(self._scheduler.offloadable(arrived())[::-1], leads, is_reroute=False)
         return None
 
@@ -294,7 +291,7 @@ class Offloader:
 
     def _best_move(self, passes: Sequence[Pass], leads: dict[str, float], is_reroute: bool) -> Move | None:
         """Considers only the first of the `passes` that some peer accepts."""
-        margin, routes = _REROUTE_MARGIN if is_reroute else 1, self._two_way_routes
+        margin, routes = _REROUTE_MARGIN if is_reroute else _OFFLOAD_MARGIN, self._two_way_routes
         for pass_ in passes:
             gains = [
                 (lead - margin * self._seconds_on(name, pass_), name)
@@ -320,16 +317,16 @@ class Offloader:
             peer = self._involved[name] = self._peers[name]
             peer.is_asked = True
 
-    def _is_late(self, factor: float) -> bool:
+    def _is_late(self) -> bool:
         speed, left = self._speed, self._seconds_left()
         if self._work_done < speed.min_progress * self._quota_work or left <= 2 * _MIN_SECONDS:
             return False
-        return self._seconds + left > factor * speed.usual_seconds + _MIN_SECONDS
+        return self._seconds + left > _LATE_FACTOR * speed.usual_seconds + _MIN_SECONDS
 
     def _needs_more_help(self) -> bool:
-        if not self._is_late(_LATE_FACTOR):
+        if not self._is_late():
             return False
-        return max(self._leads(self._involved, _MIN_IMBALANCE).values(), default=0.0) <= self._chunk_seconds()
+        return max(self._leads(self._involved, _OFFLOAD_IMBALANCE).values(), default=0.0) <= self._chunk_seconds()
 
     def _should_request(self, peer: _Peer, request: frozenset[int], least_left: float) -> bool:
         """Whether the peer must hear of this `request`: it is new, or frees a sum, or has become far more urgent."""
@@ -341,7 +338,7 @@ class Offloader:
 
     def _should_offer(self, name: str, left: float, tolerance: float) -> bool:
         """Whether a peer that has asked for help should get an offer, or a newer figure for the seconds `left`."""
-        peer, imbalance = self._peers[name], _MIN_REROUTE_IMBALANCE if name in self._adjacent else _MIN_IMBALANCE
+        peer, imbalance = self._peers[name], _REROUTE_IMBALANCE if name in self._adjacent else _OFFLOAD_IMBALANCE
         if not (self._capacity and self._speed.slowdown) or peer.heard.requested <= self._final_chunks:
             return False
         if peer.sent.offered:

@@ -1,0 +1,6 @@
+# Rerouting micro-batches within a step
+
+## The question for real hosts
+
+A model that replays real hosts' pass times gives rerouting 3 to 4%. Its messages have a fixed price, and its hosts do not disturb each other.
+Do 128 real hosts with eight stages agree, and does a worker with one model chunk still gain by preferring forward passes?
