@@ -66,8 +66,7 @@ class AllReduce:
         self._amaxes: list[int] = []
         self._checksum = 0
         self._is_nearby = len(set(map(host_of, self.members))) == 1
-        is_lent = not default_device().runs_ahead  # All members must agree, even if one could not share its bucket.
-        ranges = segments(bucket.elements.numel(), len(self.members) * self._is_nearby, is_lent)
+        ranges = segments(bucket.elements.numel(), len(self.members) * self._is_nearby, default_device().runs_ahead)
         self._segments = [(elements, hops(self.members, transport.me, elements)) for elements in ranges]
         """A large bucket is reduced in segments, each a range of its elements with this worker's hops for them."""
 
@@ -189,7 +188,7 @@ class AllReduce:
                     transport.send(self._generation, peer, key, (values if packed is None else packed,), note, True)
 
     def _receive(self, key: Key) -> Generator[Key, None, torch.Tensor | _Lent]:
-        """Waits for a slice, and returns it in host memory. It is bit-packed if its type is uint8."""
+        """Waits for a slice, which is on the host unless a GPU has lent it. It is bit-packed if its type is uint8."""
         if key not in self._transport:
             yield key
         message = self._transport.take(self._generation, key, _HOST)
