@@ -10,7 +10,7 @@ from unbroken.plan.scheduler import PassScheduler, pass_queues
 
 PROFILE = gpt(1, 8, 8, 8, (0.1, 0.2, 0))
 LAYOUT = Layout((Chunk(0, 3, 0, 1),), (("slow", "fast"),), ((4, 4),), "1f1b")
-EVERY_PASS = {Pass(0, micro_batch, kind) for micro_batch in range(8) for kind in PassKind}
+EVERY_PASS = {Pass(0, micro_batch, PassKind.BACKWARD) for micro_batch in range(8)}
 
 
 def run_alone(worker: str, peer: str, pass_seconds: float) -> tuple[Offloader, list[LoadReport]]:
@@ -21,7 +21,7 @@ def run_alone(worker: str, peer: str, pass_seconds: float) -> tuple[Offloader, l
     offloader = Offloader(1, scheduler, speed, [peer], capacity=4)
     while pass_ := scheduler.take(EVERY_PASS):
         reports += offloader.reports_to_send().values()
-        offloader.record(pass_, False, pass_seconds, EVERY_PASS)
+        offloader.record(pass_, False, pass_seconds, lambda: EVERY_PASS)
     return offloader, reports
 
 

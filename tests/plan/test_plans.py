@@ -74,7 +74,7 @@ def play(draw: random.Random, layout: Layout, routes: Routes, done: dict[str, li
         split = filter(PassScheduler(layout, own).splits, done[worker])
         deferred = [half for one in split if (half := one._replace(kind=PassKind.WEIGHTS)) not in done[worker]]
         schedulers[worker] = PassScheduler(layout, own, set(done[worker]), deferred)
-    arrived = {successor(one, len(routes)) for passes in done.values() for one in passes}
+    arrived = {successor(one, len(routes)) for passes in done.values() for one in passes} - {None}
     for _ in range(most):
         workers = draw.sample(sorted(schedulers), len(schedulers))
         worker, one = next(((w, one) for w in workers if (one := schedulers[w].take(arrived))), ("", None))
@@ -82,10 +82,8 @@ def play(draw: random.Random, layout: Layout, routes: Routes, done: dict[str, li
             assert all(scheduler.finished for scheduler in schedulers.values()), "deadlock"
             return True
         done[worker].append(one)
-        arrived.add(successor(one, len(routes)))
-        assert len(in_flight(done[worker], one.chunk)) <= 2 * layout.chunks[one.chunk].in_flight_limit, (
-            "as `repair_memory` assumes"
-        )
+        arrived |= {successor(one, len(routes))} - {None}
+        assert len(in_flight(done[worker], one.chunk)) <= layout.chunks[one.chunk].in_flight_limit
     return False
 
 
@@ -332,14 +330,14 @@ def test_equal_workers_and_equal_layers_get_even_dp_groups() -> None:
         assert max(map(len, layout.dp_groups)) < 2 * min(map(len, layout.dp_groups)), count
 
 
-def test_a_late_input_delays_no_other_within_the_in_flight_limit_and_forwards_come_first() -> None:
+def test_a_late_input_delays_no_other_and_forwards_come_first() -> None:
     layout = Layout(
         (Chunk(0, 1, 0, 3), Chunk(1, 2, 1, 3), Chunk(2, 3, 2, 1)), (("a",), ("b",), ("c",)), ((6,),) * 3, "1f1b"
     )
     scheduler = PassScheduler(layout, pass_queues(layout, layout.routes(), [1])["b"])
     arrived = {Pass(1, m, PassKind.FORWARD) for m in range(1, 6)} | {Pass(1, 1, PassKind.BACKWARD)}
     assert list(iter(lambda: scheduler.take(arrived), None)) == [
-        Pass(1, m, PassKind(kind)) for m, kind in ((1, 0), (2, 0), (1, 1), (3, 0))
+        Pass(1, m, PassKind(kind)) for m, kind in ((1, 0), (2, 0), (3, 0), (1, 1), (4, 0))
     ]
 
 

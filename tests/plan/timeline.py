@@ -26,16 +26,18 @@ def timeline(
     queues = pass_queues(layout, routes, range(len(routes)))
     schedulers = {worker: PassScheduler(layout, own) for worker, own in queues.items()}
     history: dict[str, list[Timed]] = {worker: [] for worker in schedulers}
-    arrived: set[Pass] = set()
+    arrived: dict[str, list[Pass]] = {worker: [] for worker in schedulers}
     # An event is a message's arrival or a worker's poll for work. At the same instant, arrivals sort first.
     events: list[tuple[float, bool, str, tuple[Pass, ...]]] = sorted((0.0, True, w, ()) for w in schedulers)
     while events:
         now, is_poll, worker, arrivals = heapq.heappop(events)
         scheduler, ran = schedulers[worker], history[worker]
         if not is_poll:
-            arrived.update(arrivals)
+            arrived[worker] += arrivals
             heapq.heappush(events, (now, True, worker, ()))
-        elif not (ran and ran[-1].end > now) and (chosen := scheduler.take(arrived)):
+        elif not (ran and ran[-1].end > now) and (chosen := scheduler.take(arrived[worker])):
+            if chosen in arrived[worker]:
+                arrived[worker].remove(chosen)
             end = now + seconds(worker, chosen, scheduler.splits(chosen))
             ran.append(Timed(chosen, now, end))
             heapq.heappush(events, (end, True, worker, ()))
