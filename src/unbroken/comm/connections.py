@@ -129,12 +129,12 @@ class PeerConnections:
             peer = self._peers[name] = _Peer(address, is_remote=True)
         self._open(peer)
 
-    def share(self, name: str, record: Record, lend: bool) -> bool:
+    def share(self, name: str, record: Record) -> bool:
         """Sends a record through shared memory, if it can. That may overtake earlier records."""
         if name not in self._shared:
             return False
         growth = max(_SHARED_BYTES - sum(sender.touched for sender in self._shared.values()), 0)
-        return self._shared[name].send(record.header, record.frame if len(record.frame) else None, growth, lend)
+        return self._shared[name].send(record.header, record.frame if len(record.frame) else None, growth)
 
     def send(self, name: str, *records: Record) -> None:
         """Never blocks. Long frames are borrowed until they have been sent."""
