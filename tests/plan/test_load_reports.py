@@ -35,3 +35,13 @@ def test_an_offer_that_comes_too_late_is_released(reads_the_offer: bool) -> None
         slow.receive("fast", offer)
     fast.receive("slow", slow.reports_to_send(is_last=not reads_the_offer)["fast"])
     assert fast.has_finished(0) and not fast.reports_to_send() and not slow.reports_to_send(is_last=True)
+
+
+def test_a_micro_batch_that_is_rerouted_to_a_worker_does_not_renew_its_withdrawn_request() -> None:
+    """The peer's sums may be final by then, although its old offer still stands."""
+    (slow, (request,)), (fast, _) = run_alone("slow", "fast", 1.0), run_alone("fast", "slow", 0.1)
+    fast.receive("slow", request)
+    slow.receive("fast", fast.reports_to_send()["slow"])
+    assert not slow.reports_to_send()["fast"].requested
+    slow.receive("fast", LoadReport(1, 0.0, 0.2, 4, frozenset(), (), frozenset({0}), ((0, 0), (0, 2), (0, 4))))
+    assert not slow.reports_to_send() and slow.choose(lambda: EVERY_PASS) is None

@@ -228,6 +228,10 @@ def _send_outputs_again(real: Any, router: Router, one: Pass, inputs: Any, made_
     real(router, one, inputs, None if one.kind == PassKind.FORWARD else made_by)
 
 
+def _name_no_sender(real: Any, router: Router, receiver: str, one: Pass, inputs: Any, **_: bool) -> None:
+    real(router, receiver, one, inputs)
+
+
 def _ignore_capacity(real: Any, offloads: Offloader, name: str, load_report: LoadReport) -> None:
     real(offloads, name, msgspec.structs.replace(load_report, capacity=1000))
 
@@ -303,5 +307,8 @@ BUGS = {
     "an offload's result is not passed on": Bug(Router, "_offload", _await_no_result, "liveness", "kill_in_offload"),
     "an offload's outputs are sent again": Bug(Router, "send", _send_outputs_again, "memory", "kill_in_offload"),
     "a quiesce cuts an offload short": Bug(Router, "unfinished_offload", _nothing, "memory", "kill_in_offload"),
+    "a rerouted micro-batch's gradient goes to its old owner": Bug(
+        Router, "_send", _name_no_sender, "liveness", "kill_in_offload"
+    ),
     "an offload ignores the peer's memory": Bug(Offloader, "receive", _ignore_capacity, "memory", "kill_in_offload"),
 }

@@ -63,9 +63,6 @@ def plan_repair(
             for finished in (finished for finished in resuming[worker].done if finished.chunk == index):
                 owners[finished.micro_batch] = worker
                 passes[finished.micro_batch] += 1
-        in_flight = Counter(worker for worker, count in zip(owners, passes, strict=True) if count == 1)
-        if max(in_flight.values(), default=0) > chunk.in_flight_limit:
-            return None  # An earlier repair left a worker above its limit, and another could exceed its memory.
         layers = profile.layers[chunk.start : chunk.stop]
         remaining = (sum(layer.seconds for layer in layers), sum(layer.backward for layer in layers), 0.0)
         for worker, count in zip(owners, passes, strict=True):

@@ -250,7 +250,7 @@ class CostModel:
         run_ahead = _RUN_AHEAD_OPTIONS if may_run_ahead else ()
         for multiple, slowdown in (*run_ahead, *_IN_FLIGHT_OPTIONS):
             limits = [self._traits.in_flight_limit(self._micro_batches, 1 + math.ceil(multiple * n)) for n in later]
-            # Running ahead must not take the memory that a repair needs, which can double the micro-batches in flight.
+            # Running ahead must leave as much memory again, for repairs, offloading and checkpoints.
             if self._fits(candidate, limits, copies=2 if (multiple, slowdown) in run_ahead else 1):
                 return limits, slowdown
         return None

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from unbroken.plan.layout import BESIDE, Layout
 from unbroken.plan.offload import offload_peers
+from unbroken.plan.schedule import TRAITS
 from unbroken.preflight.profile import Cost, JobProfile, LayerProfile
 
 Floats = NDArray[numpy.float64]
@@ -206,13 +207,16 @@ class Costs:
     def repair_memory(self, layout: Layout, stage: int) -> int:
         """The extra memory that lets a step be resumed after a failure.
 
-        It holds every tensor sent, the all-reduce's result apart from the local sums, and twice as much in flight.
+        It holds every tensor sent, and the all-reduce's result apart from the local sums. GPipe also has the lost
+        micro-batches in flight.
         """
         quota, total = max(layout.quotas[stage]), 0.0
         for chunk in layout.chunks_of(stage):
             cost = self.chunk(chunk.start, chunk.stop)
             sent = cost.input + cost.output
-            total += quota * sent + cost.sums / 2 + min(chunk.in_flight_limit, quota) * cost.activations
+            total += quota * sent + cost.sums / 2
+            if TRAITS[layout.schedule].forwards_first:
+                total += min(chunk.in_flight_limit, quota) * cost.activations
         return int(total)
 
     def memory_budget(self, layout: Layout, stage: int, memory: int, repairs: bool) -> MemoryBudget:

@@ -143,7 +143,7 @@ class Router:
     def unfinished_offload(self, done: Container[Pass]) -> tuple[Pass, Tensors] | None:
         """The backward pass of an offloaded micro-batch that must still run after a quiesce, with its inputs.
 
-        Left half done, that micro-batch could exceed the in-flight limit, and the step could then not be repaired.
+        Left half done, that micro-batch would exceed the in-flight limit throughout the repair.
         """
         for offload in self.offloads.senders:
             if Pass(*offload, PassKind.FORWARD) in done and (backward := Pass(*offload, PassKind.BACKWARD)) not in done:
