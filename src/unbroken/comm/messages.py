@@ -73,6 +73,11 @@ def host_of(worker: str) -> str:
     return worker.rsplit("-", 2)[0]
 
 
+def slot_number(worker: str) -> int:
+    """Counts a host's workers from 0. A restart keeps its number."""
+    return int(worker.split("-")[-2])
+
+
 def slot_of(worker: str) -> str:
     """Identifies a worker together with its restarts."""
     return worker.rsplit("-", 1)[0]
@@ -355,6 +360,8 @@ class Assign(_Message, frozen=True):
 
     Each has the generation as of which it is known to exist, or 0 if it has reported to this coordinator.
     """
+    sites: dict[str, str] = {}
+    """The `--site` of each worker that has one."""
 
 
 class Learner(msgspec.Struct, frozen=True):
@@ -648,6 +655,18 @@ class LinkChecksums(msgspec.Struct, frozen=True, array_like=True):
         return msgspec.msgpack.decode(self.packed, type=dict[Link, int])
 
 
+class Path(msgspec.Struct, frozen=True, array_like=True):
+    """What a worker's kernel has measured on a connection to another site."""
+
+    sent: int
+    """Bytes so far."""
+    rate: int
+    """Bytes a second, in the latest burst."""
+    round_trip: float
+    was_full: bool
+    """Whether the network held that burst back. Otherwise it could have carried more."""
+
+
 class Vote(_Message, frozen=True, omit_defaults=True):
     """A worker is prepared to apply a step: its gradients are all-reduced, and its state still has its hashes."""
 
@@ -670,6 +689,8 @@ class Vote(_Message, frozen=True, omit_defaults=True):
     held_out_metrics: tuple[MetricSums, ...] = ()
     stats_checksum: int = 0
     """For the decision's tally."""
+    paths: dict[str, Path] = {}
+    """By the name of another site, the connection to it that has carried the most."""
     needs_earlier: bool = False
     """For `Decision.keeps_earlier`: see worker/earlier_state.py."""
 
