@@ -97,6 +97,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [steady-layouts.md](steady-layouts.md) | Why calm runs changed their layout, and what a new layout must now earn. |
 | [idle-hosts.md](idle-hosts.md) | Designs against waiting on one-core hosts, ranked in a model and tried on 64. |
 | [offloading.md](offloading.md) | Balancing within a step, by handing backward passes to peer replicas. |
+| [rerouting.md](rerouting.md) | Deciding during the step who runs a micro-batch: five designs, an oracle, and 128 hosts. |
 
 ## Communication
 

@@ -133,7 +133,9 @@ class PassScheduler:
         if not last:
             return [Pass(0, m, FORWARD) for m in sorted(self._waiting[0])]
         own = filter(self._is_next, arrived)
-        return sorted((pass_ for pass_ in own if (pass_.kind == FORWARD) == (pass_.chunk == last)), key=self._ideal_tick)
+        return sorted(
+            (pass_ for pass_ in own if (pass_.kind == FORWARD) == (pass_.chunk == last)), key=self._ideal_tick
+        )
 
     def not_begun(self, arrived: Iterable[Pass]) -> list[Pass]:
         """The forward passes whose input is here, the most urgent first. Of the first chunk's, only the last."""
