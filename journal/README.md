@@ -209,14 +209,15 @@ The targets of 0.4, each with its figure, its bottleneck and what to try next:
 | GPUs | `--device cuda` passes on the stand-in, with tensors lent from device to device, and has never run on a GPU: all requests for one failed ([cuda.md](cuda.md)). | Unknown without a GPU. | `make test-cuda` on a GPU. |
 | Real pools | Unequal memory, `--machine` and `--rack` work ([unequal-hosts.md](unequal-hosts.md)). Of 531 joins of equal memory, 2 gave up a replica and 76 were predicted over 3% slower. | One loss in a group of two can still cost a restore. | Repeat that update on another machine. Then sites and churn. |
 | The user's own module, and a live run | `save`, `stop`, `drain`, `evaluate` and several held-out sets work, on up to 12 hosts. | | `Job(model=...)`, on `numerics/own_names.py`. Buffers of `accumulate` must be exempt in `agent/init_from/buffers.py`. |
+| A resume with another future | Not built for `lr_scheduler`, a `Mixture`'s weights or the evaluation. | A checkpoint holds the rate of the next step too, and the table of rates ends at the last. Stored pins of the code include all three. | Accept a stock scheduler whose settings agree up to the step after the last one trained. Pin a form of the code without these fields beside today's. |
 | Steady tests | The gate, declared times and `make quick` exist ([steady-tests.md](steady-tests.md)). The three passes in a row, one beside 16 busy processes, have not run. | The failure detector keeps the real clock. | Run `make record` on an idle machine. |
 | src/ below 74,000 lines | 75,900. | The rules for forks and passes added more than they replaced. | Delete the watchers or the ties' special cases, and have one mechanism for counts. |
 
 Not yet shown for the new rules on ledgers, forks, pins and names:
 
-- **`make platforms`, `make fuzz` and most older reproducers have not run on the merged code.** The main job passed on two of the four platforms before the merge. A false refusal can make a reproducer pass, so read their logs.
+- **`make fuzz` and most older reproducers have not run on the merged code.** At `fd492f3f`, [`make platforms`, this release's reproducers and a sample of the older ones](platforms.md#checked-at-fd492f3f) passed. A false refusal can make a reproducer pass, so read their logs.
 - **`TokenShards` accepts** files that are read with too wide a type, and big-endian, float and TFRecord files. Nobody has trained on those.
-- **`reference` does not look for data from programs or from clients in C.** Only `run` and `join` do. On a CPU, a plain-loop or held-out check that raises is skipped without a word.
+- **`reference` does not look for data from programs or from clients in C.** Only `run` and `join` do. The smaller trials of the preflight are still skipped without a word if they raise.
 - **A stored `CausalLM` run whose filter on names must be rewritten goes on only in a fork,** since its code has changed. A filter that is computed at run time gets no warning.
 - **After a restore, `unbroken save` prints the older step** and does not say that steps were lost.
 - **Two planted bugs pass the tests, as they did at `bbf2f81a`:** quotas that never change, and a kept attempt that forgets its deferred passes in `test_repair.py`.

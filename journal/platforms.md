@@ -29,3 +29,14 @@ scheme, in quotes or with a space made the client panic, and its other errors na
 - **Folder markers.** The client drops the slash from a key like `pins/`, so a marker is listed as an empty file. Dropping
   only those with children would miss the marker of a folder that has been emptied. So each empty object is read once, and
   one that is absent under its listed name is a marker. A run lists at most a few empty files of its own.
+
+## Checked at fd492f3f
+
+| check | result |
+|---|---|
+| `make platforms` | It failed at first, since it did not install pytest-xdist. Then 220 tests passed on each of conda-forge's Python 3.11.17 and 3.14.8, with PyTorch 2.11.0 and 2.16.0. |
+| `make demo` in a fresh clone | Passed. |
+| The 31 reproducers of this release's losses, wrong answers and crashes | All passed, and so did their controls. One needs Python 3.14, and ran there. |
+| The older reproducers' jobs, for three steps of `reference` | All 72 that `bbf2f81a` trains without further arguments or files have its hashes. |
+| One older reproducer for most of the other jobs | 32 of 33 passed. The other needs the package datasets, and did not run. |
+| The black-box audit, with one seed for two minutes | Every promise held. |
