@@ -13,6 +13,7 @@ from unbroken.comm import messages as m
 from unbroken.comm.paths import path_of
 from unbroken.coordinator.balancer.site_links import SiteLinkMeter
 from unbroken.numerics.step_result import StepStats
+from unbroken.plan import butterfly
 from unbroken.plan.candidate import WorkerSpec
 from unbroken.plan.costs import Costs
 from unbroken.plan.layout import Chunk, Layout, LayoutConfig
@@ -67,6 +68,15 @@ def test_the_priced_activations_are_those_that_the_routes_send(seed: int, schedu
                 sent[frozenset((site[sender], site[receiver]))] += LARGE_ACTIVATIONS.layers[chunk.stop - 1].output
     priced = planner.crossings(layout, [worker._replace(site=site[worker.id]) for worker in pool("A" * 12)])
     assert {pair: crossing.passes for pair, crossing in priced.items() if crossing.passes} == sent
+
+
+@pytest.mark.parametrize(("here", "there"), [(1, 1), (4, 4), (6, 3), (8, 1), (3, 4), (60, 60)])
+def test_the_priced_sums_are_about_those_that_the_all_reduce_sends(here: int, there: int) -> None:
+    site = {f"{name}{number}": name for name, count in (("A", here), ("B", there)) for number in range(count)}
+    hops = ((me, hop) for me in site for hop in butterfly.hops([*site], me, range(10**6), places=[site]))
+    elements = sum(p.stop - p.start for me, hop in hops for p in hop.gives if site[p.peer] != site[me])
+    each_way = elements * (butterfly.PACKED_SUM_BYTES + butterfly.PACKED_TOTAL_BYTES) / 2
+    assert butterfly.crossing_bytes(here, there, here + there, 10**6) == pytest.approx(each_way, rel=0.1)
 
 
 def test_a_newcomer_joins_a_stage_of_its_own_site() -> None:

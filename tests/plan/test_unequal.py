@@ -202,6 +202,14 @@ def test_each_group_has_workers_in_two_racks(racks: str) -> None:
     assert len(layout.workers) == len(workers)
 
 
+def test_no_group_is_left_to_the_machines_that_keep_dropping_out() -> None:
+    planner, workers = Planner(BLOCKS, LayoutConfig()), pool([room_for(4)] * 6)
+    before = planner.plan(workers).layout
+    workers = [w._replace(is_unreliable=w.id in before.dp_groups[1]) for w in holding(BLOCKS, before, workers)]
+    after = planner.plan(workers, before, keep_shape=True).layout
+    assert [len(set(group) & set(before.dp_groups[1])) for group in after.dp_groups] in ([1, 1, 0], [0, 1, 1])
+
+
 def test_a_rack_of_smaller_or_very_slow_hosts_still_holds_every_layer() -> None:
     planner, racks = Planner(BLOCKS, LayoutConfig()), "aaaabbb"
     small = pool([*[room_for(12)] * 4, *[room_for(4)] * 3], racks)

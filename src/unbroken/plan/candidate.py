@@ -34,6 +34,8 @@ class WorkerSpec(NamedTuple):
     """Equal for workers that may fail together. None if there is no other rack to spread a group over."""
     site: str = ""
     """Equal for workers whose messages cross no slow link."""
+    is_unreliable: bool = False
+    """Whether its machine keeps dropping out of the run."""
 
 
 def racks_to_spread_over(places: Mapping[str, tuple[str, str | None]]) -> dict[str, str | None]:

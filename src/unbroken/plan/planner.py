@@ -256,6 +256,7 @@ class Planner:
         the doubt, and may cost some speed if it is a layer's second holder.
 
         A second machine or rack is worth any speed, and a link between sites has to be tried to be measured.
+        A machine that is in the run already has all its workers placed, as it would in a first layout.
         """
         if present is None:
             return True
@@ -264,9 +265,10 @@ class Planner:
             return all(old or not new for old, new in zip(before, after, strict=True))
         if after.exceeds(before):
             return False
-        gains_a_machine = among_equals and _machines(present) == 1 < _machines(candidate)
+        if among_equals and (len(_machines(present)) == 1 or _machines(present) == _machines(candidate)):
+            return True
         tries_a_link = _sites(candidate) > _sites(present) and not self._sites.are_measured(candidate.workers)
-        if gains_a_machine or tries_a_link or after.in_one_rack < before.in_one_rack:
+        if tries_a_link or after.in_one_rack < before.in_one_rack:
             return True
         seconds = self._step_seconds(present)
         share = SINGLE_REPLICA_PENALTY if after.on_one_worker < before.on_one_worker else _TOLERATED_SHARE
@@ -405,8 +407,8 @@ def _in_two_racks(guess: CandidateLayout, objective: Objective) -> CandidateLayo
     return guess
 
 
-def _machines(candidate: CandidateLayout) -> int:
-    return len({worker.host_name for worker in candidate.workers})
+def _machines(candidate: CandidateLayout) -> set[str]:
+    return {worker.host_name for worker in candidate.workers}
 
 
 def _sites(candidate: CandidateLayout) -> set[str]:

@@ -1,7 +1,8 @@
 """Spreads each data-parallel group over two machines and two racks, by letting workers change places.
 
 A second machine checks the group's updates. A second rack keeps its state when a whole rack is lost.
-Only workers of one site change places, so no more crosses the links between sites.
+And no group is left to the few machines that draw most faults. Only workers of one site change places, so no
+more crosses the links between sites.
 """
 
 import math
@@ -12,14 +13,19 @@ from operator import attrgetter
 from unbroken.plan.candidate import CandidateLayout, WorkerSpec
 
 Domain = Callable[[WorkerSpec], str | None]
-"""Names what a worker shares with others: its machine, or its rack."""
-_DOMAINS: tuple[Domain, ...] = attrgetter("host_name"), attrgetter("rack")
+"""Names what a worker shares with others: that it is often lost, its machine, or its rack."""
+_DOMAINS: tuple[Domain, ...] = (
+    lambda worker: "" if worker.is_unreliable else worker.id,
+    attrgetter("host_name"),
+    attrgetter("rack"),
+)
 _SWAPS_TRIED = 8
 
 
 def domains_of(workers: Sequence[WorkerSpec]) -> list[Domain]:
-    """The kinds of domain of which these workers have several, from the narrowest to the widest."""
-    return [domain for domain in _DOMAINS if len(set(map(domain, workers)) - {None}) > 1]
+    """The kinds of domain of which these workers have several, with the most important last."""
+    domains = _DOMAINS if any(worker.is_unreliable for worker in workers) else _DOMAINS[1:]
+    return [domain for domain in domains if len(set(map(domain, workers)) - {None}) > 1]
 
 
 def spread(

@@ -23,6 +23,7 @@ from unbroken.coordinator.balancer.challenger import Challenger
 from unbroken.coordinator.balancer.first_speeds import FirstSpeeds, machine
 from unbroken.coordinator.balancer.layer_drift import LayerDrift
 from unbroken.coordinator.balancer.layout_trial import LayoutTrial
+from unbroken.coordinator.balancer.losses import Losses
 from unbroken.coordinator.balancer.site_links import SiteLinkMeter
 from unbroken.coordinator.balancer.speeds import JUMP, SAMPLE_SECONDS, Speeds
 from unbroken.coordinator.config import CoordinatorConfig
@@ -69,6 +70,7 @@ class Balancer:
         self._config, self._membership = config, membership
         self._costs, self._calibration = Costs(config.profile), Calibration(config.profile)
         self._drift, self._link, self._site_meter = LayerDrift(), REMOTE_BYTES_PER_SECOND, SiteLinkMeter()
+        self._losses = Losses(config.deadline)
         self._recent_seconds: deque[float] = deque(maxlen=_RECENT_STEPS)
         self._plan_is_stale, self._after_eviction, self._repairing = True, False, False
         self._is_futile = False
@@ -317,6 +319,8 @@ class Balancer:
 
     def take_proposal(self, workers: Sequence[str], step: int, repairing: bool) -> Layout | None:
         """Call this when `workers` are laid out. Returns the proposal, if it suits them and there is no repair."""
+        lost = set(self.layout.workers if self.layout else ()).difference(workers)
+        self._losses.note(map(m.machine_of, lost), self._membership.now)
         proposal, planned_for = self.proposal, self.planned_for
         self.proposal, self.planned_for, self._plan_is_stale, self._repairing = None, set(workers), True, repairing
         self._after_eviction = self._proposal_is_faster = self.must_mix = False
@@ -341,11 +345,12 @@ class Balancer:
         self._restarted, self._restart_gain = restart, 0.0
         return True
 
-    def _confined(self, layout: Layout) -> tuple[int, int]:
-        """How many groups are on one machine, and how many in one rack, where the layout has several."""
+    def _confined(self, layout: Layout) -> tuple[int, int, int]:
+        """How many groups are on one machine, in one rack where there are several, and only on unreliable machines."""
         racks = racks_in(layout, self._membership.live)
         in_one_rack = sum(is_in_one_rack([racks[worker] for worker in group]) for group in layout.dp_groups)
-        return _on_one_host(layout), in_one_rack
+        unreliable = sum(len(group) > 1 and all(map(self._is_unreliable, group)) for group in layout.dp_groups)
+        return _on_one_host(layout), in_one_rack, unreliable
 
     def _can_mix(self, members: Set[str], held: Mapping[str, frozenset[str]]) -> bool:
         assert self.layout is not None
@@ -370,7 +375,10 @@ class Balancer:
     def _candidate(self, worker: str, layer_states: frozenset[str] = frozenset()) -> WorkerSpec:
         peer, speed = self._membership.live[worker].peer, self.speeds.of(worker)
         places = machine(peer), m.machine_of(worker), peer.rack, peer.site
-        return WorkerSpec(worker, peer.memory, layer_states, speed, *places)
+        return WorkerSpec(worker, peer.memory, layer_states, speed, *places, self._is_unreliable(worker))
+
+    def _is_unreliable(self, worker: str) -> bool:
+        return self._losses.is_unreliable(m.machine_of(worker), self._membership.now)
 
     def _site_of(self, worker: str) -> str:
         return self._membership.live[worker].peer.site
