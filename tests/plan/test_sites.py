@@ -70,7 +70,7 @@ def test_the_priced_activations_are_those_that_the_routes_send(seed: int, schedu
     assert {pair: crossing.passes for pair, crossing in priced.items() if crossing.passes} == sent
 
 
-@pytest.mark.parametrize(("here", "there"), [(1, 1), (4, 4), (6, 3), (8, 1), (3, 4), (60, 60)])
+@pytest.mark.parametrize(("here", "there"), [(1, 1), (4, 4), (6, 3), (8, 1), (3, 4), (60, 60), (40, 9), (100, 30)])
 def test_the_priced_sums_are_about_those_that_the_all_reduce_sends(here: int, there: int) -> None:
     site = {f"{name}{number}": name for name, count in (("A", here), ("B", there)) for number in range(count)}
     hops = ((me, hop) for me in site for hop in butterfly.hops([*site], me, range(10**6), places=[site]))

@@ -144,10 +144,9 @@ def traffic(members: int, elements: int, packed: bool = True) -> Traffic:
 
 def crossing_bytes(here: int, there: int, members: int, elements: int) -> float:
     """What the members `here`, in one site, send to those `there`, in another. They receive as much."""
-    width = min(here, there)
-    if width * _SMALL_PLACE >= max(here, there):  # Each row then sends as one member would.
-        here, there, members = here // width, there // width, members // width
-    return (PACKED_SUM_BYTES + PACKED_TOTAL_BYTES) * elements * here * there / members
+    fewer = min(here, there)
+    copies = 1 if fewer * _SMALL_PLACE >= max(here, there) else fewer  # Members without a row each send all their sums.
+    return (PACKED_SUM_BYTES + PACKED_TOTAL_BYTES) / 2 * elements * copies * (here + there) / members
 
 
 def _messages(members: int) -> int:

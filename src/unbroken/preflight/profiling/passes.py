@@ -12,7 +12,7 @@ from unbroken.errors import JobFailed, Refused
 from unbroken.numerics import fixed_point
 from unbroken.numerics.accumulator import Bucket
 from unbroken.numerics.model import Model
-from unbroken.numerics.step import Step
+from unbroken.numerics.step import Step, has_large_table
 from unbroken.numerics.step_result import Losses, StepResult
 from unbroken.numerics.tensors import Tensors
 from unbroken.preflight.checks.single_graph import copies, first_uses, ties_of
@@ -68,6 +68,17 @@ class LayerRunner:
     def again(self) -> PassMeasurement:
         return self._run(self._no_gradient)
 
+    def with_table_rows(self) -> PassMeasurement | None:
+        """A pass that adds only the used rows of a large table, as in training. None if the layer has no such table.
+
+        The other passes make the table's whole gradient, which takes a language model's embedding twenty times as long.
+        """
+        if not has_large_table(self._model.layers[self._index]):
+            return None
+        with suppress(JobFailed):  # Other checks say why.
+            return self._run(self._no_gradient, measures=False)
+        return None
+
     def overlapped(self, second_inputs: Tensors, passes: int) -> PassMeasurement:
         """A pass with this many forward passes of the second micro-batch between its two halves."""
         return self._run(self._no_gradient, between=[second_inputs] * passes)
@@ -115,10 +126,14 @@ class LayerRunner:
                 return None
             raise
 
-    def _run(self, no_gradient: set[int], split: bool = False, between: Sequence[Tensors] = ()) -> PassMeasurement:
+    def _run(
+        self, no_gradient: set[int], split: bool = False, between: Sequence[Tensors] = (), measures: bool = True
+    ) -> PassMeasurement:
         model, layers = self._model, self._layers
         step, start = Step(model, [self._bucket], 1), self._clock()
-        if split or between:  # The hooks that measure activations prevent a split, and hide overwritten tensors.
+        if (
+            split or between or not measures
+        ):  # The hooks that measure activations prevent a split, and hide overwritten tensors.
             outputs, saved = step.forward(layers, 0, self._inputs), dict[int, _Saved]()
         else:
             outputs, saved = _forward_with_saved_bytes(step, layers, self._inputs)

@@ -188,6 +188,7 @@ def _probe(
         second_outputs, second_digest = second_inputs, ""
     else:
         second_outputs, second_digest = forward_second_micro_batch(model, index, second_inputs)
+    with_rows = runner.with_table_rows() if is_full or only_measures else None
     if is_full:
         repeats = 1 if first.forward + first.backward > _LONG_PASS_SECONDS else 2
         split = runner.split(repeats)
@@ -198,17 +199,18 @@ def _probe(
         checks.check_loss(model, index, inputs)
         check_loss_is_a_sum(model, index, inputs)
     recomputed, largest_recomputed = recomputed_bytes(model, index, inputs)
-    runner.update(passes[-1].step)
+    runner.update((with_rows if only_measures and with_rows else passes[-1]).step)
     checks.check_settings_unchanged(model, index, settings)
 
+    backward = min(p.backward for p in (*passes, with_rows) if p)
     profile = LayerProfile(
         kind=type(model.layers[index]).__name__,
         cost=_cost(model.layer_states[str(index)]),
         activations=first.activation_bytes,
         output=sum(t.nbytes for t in first.outputs if t is not None),
         forward=min(p.forward for p in passes),
-        backward=min(p.backward for p in passes),
-        deferrable=_deferrable(split, passes) if is_full else 0.0,
+        backward=backward,
+        deferrable=min(_deferrable(split, passes), backward) if is_full else 0.0,
         largest=max(first.largest_bytes, largest_recomputed),
         recomputed=recomputed,
     )
