@@ -421,6 +421,13 @@ def test_noise_in_the_profile_does_not_split_a_large_tied_weight(embedding: floa
     assert layout.holders(profile.ties[0].layers) == layout.dp_groups[0]
 
 
+@pytest.mark.parametrize("head", [0.6, 0.8, 1, 1.3])
+def test_noise_in_the_head_s_time_does_not_rule_out_a_two_way_layout(head: float) -> None:
+    profile = _with_a_large_tied_head()
+    profile = msgspec.structs.replace(profile, layers=(*profile.layers[:-1], profile.layers[-1].scaled(head)))
+    assert Planner(profile, LayoutConfig(4)).plan([WorkerSpec(str(n), 1 << 40) for n in range(12)]).layout.bidirectional
+
+
 def test_on_one_machine_large_activations_rule_out_a_two_way_layout() -> None:
     planner = Planner(_with_a_large_tied_head(activation_bytes=4 * MIB), LayoutConfig(4))
     assert not planner.plan([WorkerSpec(str(n), 1 << 40) for n in range(12)]).layout.bidirectional

@@ -25,6 +25,8 @@ _TWO_WAY_REPLICAS = 6
 """`auto` starts a bidirectional pipeline only with groups this large."""
 _LARGEST_LOCAL_TWO_WAY_MESSAGE = 2 << 20
 """In bytes. On one machine, a bidirectional pipeline with larger activations took a third more memory."""
+_TIMING_ERROR = 2
+"""The preflight can be off by this factor in one layer's time."""
 _TAPERS = (), (0.75,), (0.5, 0.75, 0.75), (0.5, 0.5, 0.75, 0.75)
 """Sizes to try for the first stages of a pipeline on many hosts, relative to the later stages."""
 _MIN_TAPERED_REPLICAS = 4
@@ -156,9 +158,10 @@ class Guesses:
         groups would be too narrow to make up for that.
         """
         least = self._config.stages
-        is_lumpy = self._layer_seconds.max() > self._layer_seconds.sum() / least
         is_narrow = len(workers) < _TWO_WAY_REPLICAS * least
-        suits_one_machine = is_lumpy and is_narrow and max(self._costs.bytes_at_cut) <= _LARGEST_LOCAL_TWO_WAY_MESSAGE
+        suits_one_machine = (
+            self._is_lumpy() and is_narrow and max(self._costs.bytes_at_cut) <= _LARGEST_LOCAL_TWO_WAY_MESSAGE
+        )
         if self._traits.bidirectional:
             fewest, too_many = 1, 2 * (self.least_stages(min(worker.memory for worker in workers)) or least)
         elif self._config.schedule == "auto" and (count_hosts(workers) > 1 or suits_one_machine):
@@ -170,6 +173,13 @@ class Guesses:
                 sizes = equal_sizes(len(workers), groups)
                 shapes = self._with_fitted_sizes([(proportional_cuts(self._layer_seconds, sizes, 2), sizes)], workers)
                 yield from (s for s in shapes if self._traits.bidirectional or min(s[1]) >= _TWO_WAY_REPLICAS)
+
+    def _is_lumpy(self) -> bool:
+        """Whether one layer has more than a stage's share of the work. In doubt its weights decide, which are exact."""
+        slowest, stages = int(self._layer_seconds.argmax()), self._config.stages
+        layer, whole = self._costs.chunk(slowest, slowest + 1), self._costs.chunk(0, len(self._layer_seconds))
+        margin = _TIMING_ERROR if stages * layer.sums > whole.sums else 1
+        return margin * stages * layer.seconds > whole.seconds
 
     def _with_fitted_sizes(self, shapes: Iterable[_Shape], workers: Sequence[WorkerSpec]) -> Iterable[_Shape]:
         """On one machine, each shape is also tried with the groups that suit its cuts.
