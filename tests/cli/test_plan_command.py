@@ -111,12 +111,13 @@ def test_a_pool_is_shown_with_the_hosts_of_each_stage(tmp_path: Path) -> None:
     assert "spares     4 of tiny in b\n" in unbroken("plan", pool).output
 
 
-def test_each_stage_of_a_pool_with_two_sites_is_in_one(tmp_path: Path) -> None:
+def test_a_pipeline_runs_through_two_sites_in_turn_unless_their_link_is_too_slow(tmp_path: Path) -> None:
     hosts = (f"[[hardware.hosts]]\nname='any'\ncount=64\nsite='{site}'\n" for site in ("east", "west"))
     text = DESCRIPTION.read_text() + "".join(hosts)
     (pool := tmp_path / "pool.toml").write_text(text)
     plan = json.loads(unbroken("plan", pool, "--json").output)
-    assert {(*stage["hosts"],) for stage in plan["stages"]} == {("any in east",), ("any in west",)}
+    kinds = [kind for stage in plan["stages"] for kind in sorted(stage["hosts"])]
+    assert kinds == sorted(kinds) and (kinds[0], kinds[-1]) == ("any in east", "any in west")
     pool.write_text(re.sub("site_link = .*", "site_link = 1e6", text))
     assert [*json.loads(unbroken("plan", pool, "--json").output)["spares"].values()] == [64]
 
