@@ -11,7 +11,7 @@ from torch import nn
 from torch.nn import functional as F
 from torch.utils.checkpoint import checkpoint, checkpoint_sequential
 
-from unbroken import Job, current_step
+from unbroken import Job, accumulate, current_step
 
 VOCABULARY, LENGTH, WIDTH, HEADS, DEPTH = 200, 12, 48, 4, 3
 
@@ -292,7 +292,7 @@ class Masked(Base):
         if attention_mask is not None and not attention_mask.all():
             mask = mask & attention_mask[:, None, None, :].bool()
         angles = self.rotary(x)
-        for block in self.blocks[:DEPTH]:
+        for block in self.blocks[: len(self.blocks)]:
             x = block(hidden_states=x, angles=angles, mask=mask)[0]
         return Output(self.head(self.norm(x)))
 
@@ -371,6 +371,31 @@ class Mixture(Base):
         return Output(logits, torch.stack(found).mean() if found else total)
 
 
+class BiasedExperts(nn.Module):
+    """Balances its router by a bias, as DeepSeek-V3 does."""
+
+    def __init__(self):
+        super().__init__()
+        self.gate, self.experts = nn.Linear(WIDTH, 4), nn.ModuleList(mlp() for _ in range(4))
+        self.register_buffer("bias", torch.zeros(4))
+        self.register_buffer("counts", torch.zeros(4, dtype=torch.long), persistent=False)
+        self.register_buffer("mean_scores", torch.zeros(4))
+        self.register_buffer("score_sums", torch.zeros(4))
+
+    def forward(self, x):
+        scores = self.gate(x).sigmoid()
+        chosen = F.one_hot((scores + self.bias).argmax(-1), 4)
+        accumulate(self.counts, chosen.sum((0, 1)))
+        for row in scores:
+            accumulate(self.score_sums, row.sum(0))
+        outputs = torch.stack([expert(x) for expert in self.experts], -1)
+        return x + (outputs * (scores * chosen)[..., None, :]).sum(-1)
+
+    def after_step(self):
+        self.bias += 0.01 * (self.counts.float().mean() - self.counts).sign()
+        self.mean_scores = 0.5 * self.mean_scores + self.score_sums / self.counts.sum()
+
+
 class Checkpointed(Base):
     def __init__(self, way):
         super().__init__()
@@ -384,6 +409,14 @@ class Checkpointed(Base):
         for block in self.blocks:
             x = checkpoint(block, x, use_reentrant=self.way == "reentrant") if self.training else block.forward(x)
         return x
+
+
+class Deep(Masked):
+    """So many blocks that the preflight tries only some of them."""
+
+    def __init__(self):
+        super().__init__()
+        self.blocks.extend(RotaryBlock() for _ in range(6))
 
 
 class Looped(Base):
@@ -481,9 +514,11 @@ MODELS = {
     "encoder": Encoder,
     "translator": Translator,
     "masked": Masked,
+    "masked and deep": Deep,
     "skips": Skips,
     **{f"mixture by {way}": partial(Mixture, way) for way in ("sum", "list", "argument", "attribute")},
     **{f"checkpointed {way}": partial(Checkpointed, way) for way in ("each", "reentrant", "sequential", "all")},
+    "balanced": partial(Base, BiasedExperts),
     "looped": Looped,
     "parallel": Parallel,
     "pruning": Pruning,
@@ -514,7 +549,7 @@ def data(name):
     if name in ("vit", "pairs", "convolutions"):
         return [(image, number % 10) for number, image in enumerate(torch.randn(64, 3, 16, 16, generator=random))]
     rows = torch.randint(VOCABULARY, (64, LENGTH + 1), generator=random)
-    if name == "masked":  # The first micro-batch has no padding.
+    if name.startswith("masked"):  # The first micro-batch has no padding.
         return [row[: LENGTH + 1 - number // 2 * number % 5] for number, row in enumerate(rows)]
     return [((row[:-1], row[1:]) if name.startswith("nanogpt") else row[:-1], row[1:]) for row in rows]
 
@@ -529,7 +564,7 @@ def job(name: str = "nanogpt", steps: int = 4, evaluate: bool = False, **fields)
     return Job(
         model=MODELS[name],
         dataset=data(name),
-        collate=padded if name == "masked" else None,
+        collate=padded if name.startswith("masked") else None,
         loss=loss,
         optimizer=optimizer,
         global_batch=7,
