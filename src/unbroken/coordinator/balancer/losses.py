@@ -21,5 +21,5 @@ class Losses:
             del self._times[machine]
 
     def is_unreliable(self, machine: str, now: float) -> bool:
-        times = self._times.get(machine, ())
+        times = self._times.get(machine, deque())
         return len(times) == _LOSSES and now - times[0] <= _WITHIN_SECONDS
