@@ -94,8 +94,9 @@ def test_a_plain_loop_hands_over_to_a_cluster_that_loses_a_worker_and_takes_over
     assert successor.train_to(50) == pytest.approx({step: uninterrupted[step] for step in range(41, 51)}, abs=1e-5)
 
 
-def test_an_export_that_is_imported_again_goes_on_with_the_run_s_bits(tmp_path: Path) -> None:
-    job = JOB, *sets(kind="sgd")
+@pytest.mark.parametrize("kind", ["sgd", "muon"])
+def test_an_export_that_is_imported_again_goes_on_with_the_run_s_bits(tmp_path: Path, kind: str) -> None:
+    job = JOB, *sets(kind=kind)
     whole = unbroken("reference", *job, "--dir", tmp_path / "whole", "--json")
     unbroken("reference", *job, *sets(steps=6), "--dir", tmp_path / "half")
     export = "export", tmp_path / "half", tmp_path / "out", "--dcp"

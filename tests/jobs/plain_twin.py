@@ -1,6 +1,7 @@
 """A small language model with a tied head, two parameter groups and a schedule, for comparing with a plain loop."""
 
 from functools import partial
+from typing import Any
 
 import torch
 from torch import nn
@@ -15,9 +16,16 @@ class Embed(nn.Module):
         super().__init__()
         self.tokens = nn.Embedding(VOCABULARY, width)
         self.register_buffer("scale", torch.tensor(scale))
+        self.shifts = [torch.zeros(1), torch.full([width], scale)]
 
     def forward(self, tokens: torch.Tensor) -> torch.Tensor:
-        return self.tokens(tokens) * self.scale
+        return self.tokens(tokens) * self.scale + self.shifts[1]
+
+    def get_extra_state(self) -> dict[str, Any]:
+        return {"version": 1, "shifts": self.shifts}
+
+    def set_extra_state(self, state: dict[str, Any]) -> None:
+        self.shifts = state["shifts"]
 
 
 class Block(nn.Module):
@@ -33,9 +41,11 @@ def loss(logits: torch.Tensor, targets: torch.Tensor) -> tuple[torch.Tensor, int
     return nn.functional.cross_entropy(logits.flatten(0, 1), targets.flatten(), reduction="sum"), targets.numel()
 
 
-def make_optimizer(kind: str, named: list[tuple[str, nn.Parameter]]) -> torch.optim.Optimizer:
+def make_optimizer(kind: str, named: list[tuple[str, nn.Parameter]]) -> Any:
     matrices, rest = [p for _, p in named if p.ndim == 2], [p for _, p in named if p.ndim != 2]
     groups = [{"params": matrices, "weight_decay": 0.1}, {"params": rest, "weight_decay": 0.0, "lr": 0.02}]
+    if kind == "muon":
+        return [torch.optim.Muon(matrices, lr=0.01), torch.optim.AdamW(rest, lr=0.01)]
     if kind == "sgd":
         return torch.optim.SGD(groups, lr=0.01, momentum=0.9)
     return torch.optim.AdamW(groups, lr=0.01, fused=True)

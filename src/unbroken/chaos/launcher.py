@@ -18,7 +18,10 @@ from unbroken.agent.fork_client import ForkClient, Role, detach
 from unbroken.agent.linux import enter_namespaces
 from unbroken.agent.main import run_agent
 from unbroken.comm.settings import Settings
-from unbroken.errors import UnbrokenError
+from unbroken.errors import MustStartAgain, UnbrokenError
+
+_LAUNCH = "UNBROKEN_CHAOS_LAUNCH"
+"""The variable that carries a `Launch` to the process of a host that starts again."""
 
 
 class Launch(msgspec.Struct, frozen=True):
@@ -63,6 +66,12 @@ def main() -> None:
     serve(chaos, socket.socket(fileno=int(sys.argv[1])), Launch, _run_host, new_session=True)
 
 
+def run_again(fleet: int) -> None:
+    launch = msgspec.msgpack.decode(bytes.fromhex(os.environ.pop(_LAUNCH)), type=Launch)
+    os.set_inheritable(fleet, False)
+    sys.exit(_run_host(launch, socket.socket(fileno=fleet), []))
+
+
 def _run_host(launch: Launch, fleet: socket.socket, _: list[int]) -> int:
     def show(event: events.Event) -> None:
         with suppress(OSError):
@@ -72,6 +81,11 @@ def _run_host(launch: Launch, fleet: socket.socket, _: list[int]) -> int:
         if launch.holder is not None:
             enter_namespaces(launch.holder)
         return run_agent(launch.settings, launch.token, show, ForkClient if launch.cold else _WarmForkClient)
+    except MustStartAgain:  # As the command does, the host goes on in a new process with the same id.
+        fleet.set_inheritable(True)
+        again = msgspec.msgpack.encode(msgspec.structs.replace(launch, holder=None, cold=True))
+        code = f"from unbroken.chaos.launcher import run_again; run_again({fleet.fileno()})"
+        os.execve(sys.executable, [sys.executable, "-P", "-c", code], os.environ | {_LAUNCH: again.hex()})
     except UnbrokenError as error:
         show(events.Failed(time.time(), str(error), error.status))
         return error.status

@@ -11,6 +11,7 @@ from unbroken.errors import Refused
 from unbroken.numerics.model import Model
 from unbroken.numerics.names import describe_state
 from unbroken.numerics.own_names import OWN_NAMES
+from unbroken.numerics.update.audited import is_pytorch_s
 
 _WRAPPERS = re.compile(r"\b(_checkpoint_wrapped_module|_orig_mod)\.")
 """`get_state_dict` leaves these out of a name."""
@@ -53,7 +54,7 @@ def optimized(model: Model, way_on: str) -> Iterator[Optimized]:
     for layer_state in model.layer_states.values():
         if (update := layer_state.update) is None:
             continue
-        if not update.built.has_stock_optimizers:
+        if not all(map(is_pytorch_s, update.optimizers)):
             raise Refused(
                 f"The optimizer of {describe_state(model.own_name(layer_state.name))} is not one of PyTorch's, or has "
                 f"hooks, so a checkpoint of torch.distributed.checkpoint may not hold all of its state. {way_on}"

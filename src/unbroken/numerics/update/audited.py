@@ -36,7 +36,12 @@ _MOST_KEPT_GROUPS = 64
 
 def is_stock(optimizer: Optimizer) -> bool:
     """Whether it is one of `_STOCK` and unchanged, and so keeps everything in `state` and `param_groups`."""
-    return type(optimizer) in _STOCK and _is_unchanged(optimizer) and not has_step_hooks(optimizer)
+    return type(optimizer) in _STOCK and is_pytorch_s(optimizer)
+
+
+def is_pytorch_s(optimizer: Optimizer) -> bool:
+    """The same, but also for those of PyTorch's whose state stock_state.py does not save."""
+    return type(optimizer) in _OF_PYTORCH and _is_unchanged(optimizer) and not has_step_hooks(optimizer)
 
 
 def is_stock_scheduler(scheduler: LRScheduler) -> bool:

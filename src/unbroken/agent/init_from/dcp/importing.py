@@ -221,4 +221,8 @@ def _shapes(state: dict[str, Any]) -> dict[str, list[int]]:
 
 
 def _hash_of(value: object) -> str:
+    if isinstance(value, dict):
+        return repr(sorted((str(key), _hash_of(item)) for key, item in value.items()))
+    if isinstance(value, list | tuple):
+        return repr(list(map(_hash_of, value)))
     return tensor_digest(value.detach().cpu()) if isinstance(value, Tensor) else repr(value)

@@ -16,6 +16,7 @@ import torch.distributed.checkpoint as dcp
 from unbroken.agent.init_from.dcp.folder import METADATA, id_of, read_metadata
 from unbroken.agent.init_from.parent import refusal
 from unbroken.comm.settings import InitFrom
+from unbroken.numerics import extra_state
 
 _METADATA_CLASSES = re.compile(
     r"torch\.distributed\.checkpoint\.metadata:(\w*Metadata(Index)?|StorageMeta|TensorProperties|_MEM_FORMAT_ENCODING)"
@@ -39,6 +40,12 @@ class DcpReader:
             self.entries: dict[str, Any] = metadata.state_dict_metadata
         except Exception as error:  # Damaged bytes can raise anything.
             raise refusal(flag, f"{METADATA} is not the metadata of torch.distributed.checkpoint: {error}") from None
+        self._within = defaultdict[str, dict[str, tuple[str | int, ...]]](dict)
+        """For extra state that DCP has taken apart: the entry of each piece, with its path within the whole."""
+        for entry, path in (metadata.planner_data or {}).items():
+            depth = next((n for n, key in enumerate(path[:-1], 1) if str(key).endswith(extra_state.KEY)), 0)
+            if depth:
+                self._within[".".join(map(str, path[:depth]))][entry] = path[depth:]
         self._storage = _KnownMetadata(flag.directory, metadata)
         self.optimizer_state = defaultdict[str, dict[str, str]](dict)
         """By a parameter's name, the entry for each key of its state."""
@@ -48,9 +55,10 @@ class DcpReader:
     def model_entries(self, names: list[str]) -> dict[str, str]:
         """The entry for each name in the saved model. The job's `names` show under which key that was saved."""
         prefix = max(_MODEL_PREFIXES, key=lambda prefix: sum(prefix + name in self.entries for name in names))
+        whole = {piece: entry for entry, pieces in self._within.items() for piece in pieces}
         return {
             entry.removeprefix(prefix): entry
-            for entry in self.entries
+            for entry in (whole.get(entry, entry) for entry in self.entries)
             if entry.startswith(prefix) and not _BESIDE_THE_MODEL.match(entry)
         }
 
@@ -62,7 +70,7 @@ class DcpReader:
     def read(self, entries: dict[str, str]) -> dict[str, Any]:
         """The values of these entries, under the same keys. Tensors are whole, on the CPU, and of their saved type."""
         values: dict[str, Any] = {}
-        for entry in entries.values():
+        for entry in (piece for whole in entries.values() for piece in self._within.get(whole, [whole])):
             shape = self.shape(entry)
             values[entry] = None if shape is None else torch.empty(shape, dtype=self.entries[entry].properties.dtype)
         planner = _PlainValues()
@@ -73,7 +81,20 @@ class DcpReader:
             cause = str(error.failures[0][0]).partition("\n")[0]
             raise refusal(self._flag, f"that checkpoint is damaged or incomplete: {cause}") from None
         values |= planner.others
+        for whole in self._within.keys() & entries.values():
+            values[whole] = _put_together({path: values[piece] for piece, path in self._within[whole].items()})
         return {key: values[entry] for key, entry in entries.items()}
+
+
+def _put_together(pieces: dict[tuple[str | int, ...], Any]) -> Any:
+    """A path has text for the key of a dictionary, and a number for a place in a list."""
+    if () in pieces:
+        return pieces[()]
+    children = defaultdict[str | int, dict[tuple[str | int, ...], Any]](dict)
+    for path, value in pieces.items():
+        children[path[0]][path[1:]] = value
+    whole = {key: _put_together(child) for key, child in children.items()}
+    return [whole[place] for place in sorted(whole)] if 0 in whole else whole
 
 
 class _MetadataUnpickler(pickle.Unpickler):
