@@ -4,8 +4,10 @@ import json
 import os
 import signal
 from collections import Counter
+from functools import partial
 from itertools import accumulate, islice
 from pathlib import Path
+from typing import Any
 
 import msgspec
 import pytest
@@ -336,3 +338,22 @@ def test_a_cut_between_two_hosts_does_not_prolong_the_wait_for_a_successor(secon
     faults.append(InjectedFault(13.5, "cut", (3,), 25, peers=(4,)))
     (wait,) = waits([_layout(1, 1, "host0"), events.Evicted(10 + seconds, "w", "silent")], faults, deadline=2, hosts=5)
     assert wait.late == late
+
+
+def test_a_host_that_wakes_after_a_new_launch_starts_again_and_trains(tmp_path: Path) -> None:
+    frozen = {"at": 0, "kind": "freeze", "hosts": [0], "forever": True}
+    faults = _fault_file(tmp_path, frozen, {"at": 0, "kind": "crash", "hosts": [1], "seconds": 1})
+    flags = ["--workers=2", "--deadline=3", "--faults", faults, "--json"]
+    with Command("chaos", _paced(tmp_path), "--dir", tmp_path / "run", *flags) as chaos:
+        chaos.wait_for("fault", lambda fault: fault["kind"] == "crash")
+        struck = {worker for fault in chaos.all("fault") for worker in fault["workers"]}
+        placed = {worker["id"]: worker["pid"] for layout in chaos.all("layout") for worker in layout["workers"]}
+
+        def has_only_new_workers(count: int, layout: dict[str, Any]) -> bool:
+            ids = {worker["id"] for worker in layout["workers"]}
+            return len(ids) == count and ids.isdisjoint(struck)
+
+        chaos.wait_for("layout", partial(has_only_new_workers, 1))
+        os.killpg(os.getpgid(placed[chaos.all("fault")[0]["workers"][0]]), signal.SIGCONT)
+        chaos.wait_for("layout", partial(has_only_new_workers, 2))
+        assert not chaos.all("failed")
