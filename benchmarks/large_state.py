@@ -1,6 +1,7 @@
 """Measures what a repair, a join and a restore cost a real run with a large state, beside a plain copy of that state.
 
-python benchmarks/large_state.py 2GiB        # two replicas of 2 GiB each; needs 12 GB of memory
+python benchmarks/large_state.py 2GiB        # two replicas of 2 GiB each; needs 20 GB of memory
+python benchmarks/large_state.py 2GiB-tight  # with no memory to spare for a learner's snapshot
 python benchmarks/large_state.py llama-12
 
 It measures the version of Unbroken that is installed for this Python, so it can time an older one too.
@@ -10,6 +11,7 @@ import json
 import os
 import signal
 import statistics
+import subprocess
 import sys
 import tempfile
 import time
@@ -19,10 +21,12 @@ from typing import Any
 
 import numpy
 
-from checkpoints import seconds_of, start
+from checkpoints import UNBROKEN, seconds_of, start
 
+_WIDE = "blocks=8 width=1152 batch=4 micro_batch=1 longest=32"
 SETTINGS = {
-    "2GiB": ("blocks=8 width=1152 batch=8 micro_batch=1 longest=32", 2, "--max-stages 1 --memory 10GiB"),
+    "2GiB": (_WIDE, 2, "--max-stages 1 --memory 20GiB"),
+    "2GiB-tight": (_WIDE, 2, "--max-stages 1 --memory 7GiB"),
     "llama-12": ("blocks=8 width=512", 12, "--stages 4"),
 }
 Event = dict[str, Any]
@@ -55,7 +59,7 @@ def measure(name: str, run: Path) -> None:
 
     with start(run, settings, f"--workers {workers} --save-every 1h {flags}") as host:
         try:
-            until("step", 6)
+            until("step", 5)
             usual = statistics.median(map(float, steps_since(0).split()[-3:]))
             print(f"a step: {usual:.2f} s")
 
@@ -66,13 +70,14 @@ def measure(name: str, run: Path) -> None:
             repaired_at = last("step")["time"]
             while len(last("layout")["workers"]) < workers:
                 until("layout")
-            back = last("layout")["time"] - killed_at
+            back, stall = last("layout")["time"] - killed_at, last("layout")["time"] - last("step")["time"]
             until("step", 2)
-            print(f"join: back after {back:.1f} s, through steps of {steps_since(repaired_at)} s", flush=True)
+            steps = steps_since(repaired_at)
+            print(f"join: back after {back:.1f} s, with a stall of {stall:.2f} s, in steps of {steps} s", flush=True)
 
-            os.system(f"{sys.executable} -m unbroken save {run} > /dev/null")
+            subprocess.run([*UNBROKEN, "save", str(run)], stdout=subprocess.DEVNULL, check=True)
             until("saved")
-            until("step", 2)
+            until("step")
             killed_at = kill([worker["pid"] for worker in last("layout")["workers"] if 1 in worker["layers"]])
             restored, stepped = until("restored")["time"] - killed_at, until("step")["time"] - killed_at
             print(f"restore: loaded after {restored:.1f} s, and the first step ended after {stepped:.1f} s")

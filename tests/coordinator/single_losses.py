@@ -34,7 +34,7 @@ def test_no_single_loss_costs_a_restore(seed: int, tmp_path: Path) -> None:
         hosts = [first := trial.run(1, "--machine", "m0")]
         hosts += [trial.join(first.wait_for("started")["etcd"], 1, "--machine", f"m{n}") for n in (1, 2, 3)]
         for _ in range(_LOSSES):
-            layout = settled(first, 4, since=len(first.events))
+            layout = settled(first, 4)
             assert list(map(len, dp_groups(layout))) == [2, 2]
             victim = draw.choice(layout["workers"])
             shares_host = _machine(victim["pid"], hosts) == _machine(boss(layout), hosts)

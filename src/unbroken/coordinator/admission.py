@@ -83,6 +83,7 @@ class Admission:
         """Whether to quiesce at the end of this step, for newcomers or for a better layout."""
         balancer, catch_up = self._balancer, self._catch_up
         self._direct |= catch_up.quick_snapshots(_SNAPSHOT_WAIT * balancer.step_seconds)
+        self._direct |= catch_up.without_room()
         outsiders, lagging, fed = self._outsiders(members), catch_up.lagging(agreed_step), catch_up.being_fed()
         coming = ((outsiders & (catch_up.building() | lagging)) | (outsiders - balancer.planned_for)) - self._direct
         proposed = balancer.proposal.workers if balancer.proposal else ()

@@ -62,6 +62,16 @@ class _Learner:
     def entry(self) -> m.Learner:
         return m.Learner(self.peer.id, self.peer.address, self.senders)
 
+    @property
+    def is_built(self) -> bool:
+        """Whether it has its layers, and no state yet."""
+        return self.answered and self.snapshot_step is None
+
+    @property
+    def has_room_to_follow(self) -> bool:
+        """Otherwise it only builds its layers in advance, and gets its snapshot during a quiesce."""
+        return self.max_lag >= 2
+
     def lag(self, step: int) -> int:
         """How many updates it is behind `step`. A snapshot that it has yet to confirm counts as two."""
         return step - max(self.reached, (self.snapshot_step or 0) - 2)
@@ -174,7 +184,7 @@ class CatchUpTracker:
         peer, stage = peers[worker], future.stage_of(worker)
         layers, activations = future.layers_of(stage), self._costs.stage_activations(future, stage)
         senders, max_lag = self._choose_senders(peer, layers, layout, peers)
-        if max_lag < 2 or worker in self._dropped or self._interruptions[worker] >= _MAX_ATTEMPTS:
+        if worker in self._dropped or self._interruptions[worker] >= _MAX_ATTEMPTS:
             return None
         addresses = {sender: peers[sender].address for sender in sorted(set(senders.values()))}
         seq = m.SequenceNumber(generation, _FIRST_SEQ)
@@ -197,7 +207,7 @@ class CatchUpTracker:
 
     def start_snapshots(self, state: m.StateHashes, history: m.RecentHistory) -> list[tuple[m.Learner, m.Learn]]:
         """Returns the learners that have built their layers and are now to be sent `state`, with their commands."""
-        built = [learner for learner in self.learners.values() if learner.snapshot_step is None and learner.answered]
+        built = [one for one in self.learners.values() if one.is_built and one.has_room_to_follow]
         for learner in built:
             learner.snapshot_step = state.step
         return [(learner.entry, self._advance(learner, state, None, history)) for learner in built]
@@ -226,9 +236,13 @@ class CatchUpTracker:
 
     def quick_snapshots(self, seconds: float) -> set[str]:
         """The learners that are ready for their snapshot, and could load it within `seconds`."""
-        ready = {w: r.command.layers for w, r in self.learners.items() if r.answered and r.snapshot_step is None}
+        ready = {w: r.command.layers for w, r in self.learners.items() if r.is_built}
         sizes = {w: sum(self._profile.layers[index].cost.state for index in layers) for w, layers in ready.items()}
         return {w for w, size in sizes.items() if _SNAPSHOT_SECONDS + size / _SNAPSHOT_BYTES_PER_SECOND < seconds}
+
+    def without_room(self) -> set[str]:
+        """The learners that have built their layers, and can do no more while the others train."""
+        return {worker for worker, one in self.learners.items() if one.is_built and not one.has_room_to_follow}
 
     def drop(self, worker: str) -> None:
         if self.learners.pop(worker, None):

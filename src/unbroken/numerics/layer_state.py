@@ -205,6 +205,16 @@ class LayerState:
         trained = {trainable.name for trainable in self.trainables}
         return {name: tensor for name, tensor in self._weights().items() if name not in trained and is_block(tensor)}
 
+    def variables(self) -> State:
+        """The large trained weights and tensors of PyTorch's optimizers. The same goes for them as for `constants`."""
+        if self.has_own_optimizer:
+            return {}
+        places = self.hidden_from_passes() | {place_of(trainable.parameter) for trainable in self.trainables}
+        state = self._weights()
+        if self.update:
+            self.update.record(state)
+        return {name: tensor for name, tensor in state.items() if _is_large(tensor) and place_of(tensor) in places}
+
     def load_weights(self, state: State) -> None:
         strides = state.get(self._json_name + _STRIDES)
         self._lay_out({} if strides is None else dict(read_json(strides)))

@@ -4,7 +4,7 @@ Everything else is flattened into JSON, whose bytes are stored as one more tenso
 """
 
 import json
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from typing import Any
 
@@ -39,6 +39,10 @@ DTYPES = {
 """The types that a checkpoint can hold, by their names in a safetensors file."""
 _STORED_DTYPES = frozenset(DTYPES.values())
 _to_json = json.JSONEncoder(check_circular=False).encode
+
+
+class OwnedState(State):
+    """Tensors that nothing else uses. Loading may keep them in place of copies, since new pages are slow to get."""
 
 
 def storable(tensor: Tensor, name: str) -> Tensor:
@@ -120,12 +124,20 @@ def _is_plain_float32(tensor: Tensor) -> bool:
     return is_dense and tensor.dtype is torch.float32 and not tensor.is_neg()
 
 
+def _is_like_a_new_one(tensor: Tensor, strides: Sequence[int]) -> bool:
+    """Kernels may round otherwise at another alignment."""
+    is_whole = tensor.untyped_storage().nbytes() == tensor.nbytes
+    return is_whole and tensor.stride() == tuple(strides) and tensor.data_ptr() % 64 == 0
+
+
 def unflatten(value: Any, tensors: State, device: torch.device) -> Any:
-    """The inverse of `flatten`. The tensors are copied."""
+    """The inverse of `flatten`. The tensors are copied, unless they are an `OwnedState`."""
     match value:
         case {"tensor": name, "strides": strides, "cpu": cpu}:
             saved = tensors[name]
-            place = "cpu" if cpu else device
+            place = torch.device("cpu") if cpu else device
+            if isinstance(tensors, OwnedState) and saved.device == place and _is_like_a_new_one(saved, strides):
+                return saved
             return torch.empty_strided(saved.shape, strides, dtype=saved.dtype, device=place).copy_(saved)
         case {"sparse": pieces, "shape": shape, "coalesced": coalesced}:
             indices, values = unflatten(pieces, tensors, device)

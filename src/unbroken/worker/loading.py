@@ -15,7 +15,7 @@ from unbroken.comm.system import REAL_SYSTEM, System
 from unbroken.comm.transport import Transport
 from unbroken.errors import Damaged
 from unbroken.numerics.layer_state import ties_as_built
-from unbroken.numerics.state import State
+from unbroken.numerics.state import OwnedState, State
 from unbroken.plan.costs import Costs
 from unbroken.worker.catch_up import StateTransfer
 from unbroken.worker.hand_over import HandOver
@@ -104,11 +104,18 @@ class LayoutLoader:
         replica, agreed = self._replica, self._agreed
         wanted = {*self._needed, *(transfer.layer_state for transfer in self._outgoing)}
         held = replica.state_hashes.digests
-        replica.keep(
-            [name for name in held if name in wanted and agreed.digests.get(name) == held[name]], self._outdated
-        )
+        valid = [name for name in held if name in wanted and agreed.digests.get(name) == held[name]]
+        replica.keep(valid, [*self._outdated, *self._worth_overwriting()])
         replica.state_hashes = m.StateHashes(agreed.step, replica.state_hashes.digests)
         return set(replica.state_hashes.digests)
+
+    def _worth_overwriting(self) -> list[str]:
+        """Layer states whose values may be of no use, but which need not be built again, as after a restore."""
+        built = self._replica.model.layer_states
+        # A snapshot lacks what no update by the job's own optimizer has changed, but a later one may have changed it.
+        if self._is_tight or not self._agreed.digests or any(one.has_own_optimizer for one in built.values()):
+            return []
+        return [name for name in self._needed if name in built]
 
     def _send_updates(self) -> None:
         last, log = self._command.step, self._replica.update_log
@@ -141,7 +148,7 @@ class LayoutLoader:
         with closing(reader.read(self._agreed.step, constants, self._hand_over.serve)) as states:
             for name, state in states:
                 self._hand_over.serve()
-                layer_states[name].load(state)
+                layer_states[name].load(OwnedState(state))
                 state.clear()  # Frees the tensors before the next ones are read.
                 self._replica.accept(name, self._agreed)
                 self._replica.model.device.release_memory(self._replica.profile.state_bytes([name]))

@@ -1,7 +1,7 @@
 """A layer state on its way between two workers: its tensors' bytes, end to end, in small numbered pieces.
 
-No piece takes long to copy or to cross a slow link, so neither worker looks silent. The receiver writes frozen
-weights straight into the layer that it has built, and so never holds them twice.
+No piece takes long to copy or to cross a slow link, so neither worker looks silent. The receiver writes weights
+straight into the layer that it has built, and keeps the optimizer's tensors as they arrive, so it holds nothing twice.
 """
 
 from collections.abc import Callable, Iterator, Sequence
@@ -15,7 +15,7 @@ from unbroken.comm.transport import Message
 from unbroken.device.host import bytes_of, memory_of, overwrite
 from unbroken.device.interface import get_device
 from unbroken.numerics.layer_state import LayerState
-from unbroken.numerics.state import State
+from unbroken.numerics.state import OwnedState, State
 from unbroken.numerics.tensors import dense
 
 PIECE_BYTES = 512 << 10
@@ -36,16 +36,18 @@ def cut(state: State) -> Iterator[Message]:
 
 def load(layer_state: LayerState, take: Callable[[int], Message]) -> int:
     """Loads a snapshot, whose pieces `take` returns by number. Returns how many there were."""
-    message, live, device = take(0), layer_state.constants(), get_device(_CPU)
+    message, constants, device = take(0), layer_state.constants(), get_device(_CPU)
+    live, forms = constants | layer_state.variables(), _CONTENTS.decode(message.note)
     with device.lasting_memory():
-        state = {name: _target(form, live.get(name)) for name, form in _CONTENTS.decode(message.note).items()}
+        state = OwnedState({name: _target(form, live.get(name)) for name, form in forms.items()})
+    writers = [overwrite if name in constants else Tensor.copy_ for name in state]
     targets = [bytes_of(tensor) for tensor in state.values()]
     pieces = list(_pieces([len(target) for target in targets]))
     for number, piece in enumerate(pieces):
         message = take(number) if number else message
         for (index, part), data in zip(piece, message.tensors, strict=True):
             assert data is not None
-            overwrite(targets[index][part], data)
+            writers[index](targets[index][part], data)
     layer_state.load(state)
     return len(pieces)
 
