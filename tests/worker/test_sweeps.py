@@ -16,6 +16,7 @@ from unbroken.numerics.accumulator import Bucket
 from unbroken.numerics.model import empty_model
 from unbroken.numerics.step import Step
 from unbroken.numerics.step_result import combine_step_stats
+from unbroken.worker import snapshots
 from unbroken.worker.replica import Corrupt, Numerics, Replica
 
 _WIDTH = 613
@@ -140,3 +141,20 @@ def test_a_tensor_that_one_check_leaves_out_is_covered_by_the_next(name: str) ->
         _flip(replica, name, 7)
     with pytest.raises(Corrupt, match="layer 1"):
         _vote(replica)()
+
+
+@pytest.mark.parametrize("own_steps", [0, 1, 3])
+def test_a_snapshot_is_loaded_into_the_tensors_that_the_layer_has(own_steps: int) -> None:
+    """The receiver's state is older or newer. It then trains on as the sender does."""
+    sender, receiver = _replica(_job(_FUSED)), _replica(_job(_FUSED))
+    for replica in [sender] * 2 + [receiver] * own_steps:
+        _vote(replica)()
+    places = set(receiver.model.layer_states["1"].hashes)
+    receiver.state_hashes = StateHashes()
+    for name, layer_state in sender.model.layer_states.items():
+        snapshots.load(receiver.model.layer_states[name], list(snapshots.cut(layer_state.state())).__getitem__)
+        receiver.accept(name, sender.state_hashes)
+    assert places <= set(receiver.model.layer_states["1"].hashes)
+    for replica in (sender, receiver):
+        _vote(replica)()
+    assert receiver.state_hashes == sender.state_hashes
