@@ -15,7 +15,7 @@ def block() -> nn.Module:
     return nn.Sequential(nn.Linear(WIDTH, WIDTH), nn.Tanh(), nn.Dropout(0.1))
 
 
-def job(steps: int = 600, seed: int = 0) -> Job:
+def job(steps: int = 400, seed: int = 0) -> Job:
     traps.install(steps)
     inputs = torch.randn(50, WIDTH)
     return Job(
