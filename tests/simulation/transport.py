@@ -1,9 +1,10 @@
 """A stand-in for comm/transport.py: messages between workers, and the pings that tell whether a peer is in reach."""
 
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import TYPE_CHECKING, TypeVar
 
 from tests.simulation.world import DEADLINE
+from unbroken.comm.messages import Path
 from unbroken.comm.transport import Abandoned, Key, Message
 from unbroken.numerics.tensors import Tensors
 
@@ -33,6 +34,8 @@ class Transport:
         self._heard: dict[str, float] = {}
         self._connected_at = -DEADLINE
         self._held_up: list[tuple[Worker, Key, Message]] = []
+        self._ahead: dict[Key, Message] = {}
+        """Messages of the next generation."""
 
     # The interface of the real transport, for the training thread.
 
@@ -57,6 +60,11 @@ class Transport:
         self.peers = [self._workers[peer] for peer in watched]
         self.unreachable = tuple(peer for peer in self.unreachable if peer in watched)
 
+    def paths(self, sites: Mapping[str, str]) -> dict[str, Path]:
+        """Messages take no time even between sites. But each seed claims a rate, which the planner then prices."""
+        rate = (10**3, 10**6, 10**9)[self._worker.run.world.seed % 3]
+        return dict.fromkeys(sites.values(), Path(rate, rate, 0.04, was_full=True))
+
     def introduce(self, peer: str, address: str) -> None:
         self._addresses = {**self._addresses, peer: address}
         self._worker.reach("sending to a learner")
@@ -79,6 +87,9 @@ class Transport:
     def __contains__(self, key: Key) -> bool:
         return key in self.messages
 
+    def __iter__(self) -> Iterator[Key]:
+        return iter(list(self.messages))
+
     def wait(self, generation: int, ready: Callable[[], T | None]) -> T:
         while generation == self.generation:
             if (answer := ready()) is not None:
@@ -93,7 +104,8 @@ class Transport:
 
     def begin(self, generation: int) -> None:
         if generation != self.generation:
-            self.generation, self.messages, self.lost, self._held_up = generation, {}, "", []
+            self.messages = self._ahead if generation == self.generation + 1 else {}
+            self.generation, self._ahead, self.lost, self._held_up = generation, {}, "", []
 
     def ping(self, now: float) -> None:
         heard, held_up, self._held_up = self._heard, self._held_up, []
@@ -116,6 +128,8 @@ class Transport:
         elif receiver.transport.generation == self.generation and not receiver.transport.lost:
             receiver.transport.messages[key] = message
             receiver.training.wake()
+        elif receiver.transport.generation == self.generation - 1:
+            receiver.transport._ahead[key] = message
 
     def _is_pinged_by(self, peer: "Worker") -> bool:
         reaches, me = self._network.reaches, self._worker

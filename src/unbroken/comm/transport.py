@@ -17,7 +17,7 @@ import select
 import threading
 import time
 from collections import Counter
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
@@ -30,6 +30,7 @@ from unbroken.comm import frames
 from unbroken.comm.connections import PeerConnections
 from unbroken.comm.gpu_messages import RECEIPT, GpuMessages
 from unbroken.comm.links import Record
+from unbroken.comm.messages import Path
 from unbroken.comm.shared_buffers import Receiver
 from unbroken.comm.sockets import Codec, Network, encode
 from unbroken.comm.system import REAL_SYSTEM
@@ -124,6 +125,8 @@ class Transport:
             self._shared = Receiver(network.folder, me) if network.folder else None
         self._early: dict[tuple[str, int], tuple[_Piece, list[Any]]] = {}
         """By sender and number: pieces from shared memory that have overtaken earlier ones sent through a socket."""
+        self._ahead: dict[tuple[str, int], tuple[_Piece, list[Any]]] = {}
+        """Likewise, pieces of the next generation, from peers that have had its command sooner."""
         self.generation = 0
         self.checks = 0
         """Counts the calls of `check`. Every wait of the training thread makes them."""
@@ -227,6 +230,12 @@ class Transport:
     def is_remote(self, peer: str) -> bool:
         return self._connections.is_remote(peer)
 
+    def paths(self, sites: Mapping[str, str]) -> dict[str, Path]:
+        """For `Vote.paths`. `sites` has the site of each peer that is in another one."""
+        with self._lock:
+            found = [(site, path) for peer, site in sites.items() if (path := self._connections.path(peer))]
+        return dict(sorted(found, key=lambda pair: pair[1].sent))
+
     @property
     def heartbeat_overdue_at(self) -> float:
         return self._heartbeat_sent + self.ping_seconds + _OVERDUE * self._deadline
@@ -280,6 +289,10 @@ class Transport:
     def __contains__(self, key: object) -> bool:
         return key in self._messages
 
+    def __iter__(self) -> Iterator[Key]:
+        """The keys of the messages that have arrived, and have not been taken."""
+        return iter(list(self._messages))
+
     def wait(self, generation: int, ready: Callable[[], T | None], every_ms: int | None = None) -> T:
         """Calls `ready` whenever a message arrives, and also `every_ms`, until it returns something other than None."""
         seconds = min(every_ms / 1000 if every_ms else 1.0, _LONGEST_SLEEP * self._deadline)
@@ -325,9 +338,12 @@ class Transport:
         """Drops the messages of earlier generations, and makes the training thread abandon its wait."""
         if generation != self.generation:
             with self._lock:
-                self.generation, self.lost_from = generation, ""
-                for records in (self._messages, self._pieces, self._early, self._sent, self._received):
+                self._early = self._ahead if generation == self.generation + 1 else {}
+                self.generation, self.lost_from, self._ahead = generation, "", {}
+                for records in (self._messages, self._pieces, self._sent, self._received):
                     records.clear()
+                for sender in {sender for sender, _ in self._early}:
+                    self._handle_early(sender)
                 self._wake()
 
     def receive(self, now: float) -> None:
@@ -417,6 +433,7 @@ class Transport:
                 if head.generation == self.generation:
                     self._early[head.sender, head.sent] = head, data
                     self._handle_early(head.sender)
+                self._keep_if_ahead(head, data)
         for header, frame in records:
             if isinstance(head := self._decode(header), _Parcel):
                 self._heard[head.sender] = self._now
@@ -424,6 +441,11 @@ class Transport:
             elif head:
                 self._handle(head, [frame])
                 self._handle_early(head.sender)
+                self._keep_if_ahead(head, [frame])
+
+    def _keep_if_ahead(self, head: _Ping | _Piece, data: list[Any]) -> None:
+        if head.generation == self.generation + 1 and isinstance(head, _Piece):
+            self._ahead[head.sender, head.sent] = head, data
 
     def _decode(self, header: Any) -> _Head | None:
         """None for junk, and for another worker's message. Its receiver then reports the sender as unreachable."""

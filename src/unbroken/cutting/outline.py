@@ -19,6 +19,8 @@ class Layer(msgspec.Struct, frozen=True):
     """False if the model's `forward` prepares the call of the block by more than its arguments."""
     usual: tuple[int, tuple[str, ...]] | None = None
     """For the first micro-batch: how long the log is after this layer, and the names of the values that it returns."""
+    kind: str = ""
+    """If its pass is only the call of one module: equal for layers that make that call alike."""
 
 
 class Outline(msgspec.Struct, frozen=True):
@@ -28,6 +30,8 @@ class Outline(msgspec.Struct, frozen=True):
     """The modules whose calls count as one step of `forward`, without a look inside."""
     left: dict[str, tuple[str, ...]]
     """By unit: the attributes that it sets and that the model then reads, such as an auxiliary loss."""
+    hidden: dict[str, tuple[str, ...]] = {}
+    """By unit: the others that it may set. See attributes.py."""
     tied: tuple[tuple[tuple[int, str], ...], ...] = ()
     usual_log: tuple[str, ...] = ()
     """The log of the first micro-batch. A layer sends no log that is the same."""

@@ -1,6 +1,8 @@
 """The time and the memory that any range of consecutive layers costs one worker. Sizes are in bytes."""
 
 import math
+from bisect import bisect
+from collections import defaultdict
 from collections.abc import Collection, Iterable, Sequence
 from functools import lru_cache
 from itertools import pairwise
@@ -9,8 +11,9 @@ from typing import Generic, NamedTuple, TypeVar
 import numpy
 from numpy.typing import NDArray
 
-from unbroken.plan.layout import Layout
+from unbroken.plan.layout import BESIDE, Layout
 from unbroken.plan.offload import offload_peers
+from unbroken.plan.schedule import TRAITS
 from unbroken.preflight.profile import Cost, JobProfile, LayerProfile
 
 Floats = NDArray[numpy.float64]
@@ -134,6 +137,18 @@ class Costs:
         peaks = numpy.maximum.accumulate(self._peaks[:, start : stops[-1]], axis=1)[:, stops - start - 1]
         return numpy.vstack([sums, peaks, numpy.full(len(stops), self._cuts[start]), self._cuts[stops]])
 
+    def sums_by_stages(self, cuts: Sequence[int], chunk_stages: Sequence[int]) -> dict[frozenset[int], float]:
+        """The bytes of gradient sums that each set of stages all-reduces. Only a tied weight is in several stages."""
+        sums: dict[frozenset[int], float] = defaultdict(float)
+        for stage, ends in zip(chunk_stages, pairwise(cuts), strict=True):
+            sums[frozenset([stage])] += self.chunk(*ends).sums
+        for tie in self._profile.ties:
+            stages = [chunk_stages[chunk] for chunk in {bisect(cuts, layer) - 1 for layer in tie.layers}]
+            for stage in stages:
+                sums[frozenset([stage])] -= tie.cost.sum
+            sums[frozenset(stages)] += tie.cost.sum
+        return sums
+
     def worker_memory(self, chunks: Iterable[tuple[int, int, int]], lockstep: bool = False) -> float:
         """The least memory that a worker needs for these chunks, each given as (start, stop, in-flight limit).
 
@@ -206,13 +221,16 @@ class Costs:
     def repair_memory(self, layout: Layout, stage: int) -> int:
         """The extra memory that lets a step be resumed after a failure.
 
-        It holds every tensor sent, the all-reduce's result apart from the local sums, and twice as much in flight.
+        It holds every tensor sent, and the all-reduce's result apart from the local sums. GPipe also has the lost
+        micro-batches in flight.
         """
         quota, total = max(layout.quotas[stage]), 0.0
         for chunk in layout.chunks_of(stage):
             cost = self.chunk(chunk.start, chunk.stop)
             sent = cost.input + cost.output
-            total += quota * sent + cost.sums / 2 + min(chunk.in_flight_limit, quota) * cost.activations
+            total += quota * sent + cost.sums / 2
+            if TRAITS[layout.schedule].forwards_first:
+                total += min(chunk.in_flight_limit, quota) * cost.activations
         return int(total)
 
     def memory_budget(self, layout: Layout, stage: int, memory: int, repairs: bool) -> MemoryBudget:
@@ -223,7 +241,8 @@ class Costs:
         free -= repairs * self.repair_memory(layout, stage)
         # One offloaded micro-batch runs at a time. The others hold their messages: before running, or for a repair.
         running = int(max(self.chunk(chunk.start, chunk.stop).activations for chunk in chunks))
-        most_peers = len(offload_peers(layout, layout.dp_groups[stage][0]))  # No rank has more than rank 0.
+        # No rank has a longer row than rank 0, which lacks only the adjacent peers on one side.
+        most_peers = len(offload_peers(layout, layout.dp_groups[stage][0])) + BESIDE
         messages = most_peers * max(self.bytes_at_cut[c.start] + self.bytes_at_cut[c.stop] for c in chunks) + 1
         offloads = min(max(free - running, 0) // 2 // messages, max(layout.quotas[stage]))
         return MemoryBudget(repairs, offloads, free - (running + offloads * messages if offloads else 0))

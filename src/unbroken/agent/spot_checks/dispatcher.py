@@ -1,6 +1,7 @@
 """Passes the workers' spot-check samples to the host's checker processes, and passes the answers back.
 
 A checker runs only on idle cores, such as in a pipeline's bubbles, unless it gets none while a worker waits for it.
+With GPUs each has one checker, for its own workers: another might not be able to read their samples.
 Checkers are replaced regularly, so that their process state never has the same history as the workers'.
 
 The agent reads every answer itself, because the worker that asked may be dead by then.
@@ -19,7 +20,7 @@ import psutil
 import zmq
 
 from unbroken.agent.fork_client import Child
-from unbroken.comm.messages import Finding, HostChecks, most_serious
+from unbroken.comm.messages import Finding, HostChecks, most_serious, slot_number
 from unbroken.comm.settings import CHECK_SECONDS, Settings
 from unbroken.comm.sockets import encode
 from unbroken.comm.spot_checks import (
@@ -39,6 +40,8 @@ _FREE_SETUP_SECONDS, _SETUP_SHARE = 0.5, 0.002
 _PATIENCE_SECONDS, _STARVED = 0.25, 0.5
 """Checkers get the workers' priority if, while workers waited for so long, they had less than this part of one core."""
 _PRIORITY_STEPS = 256  # They keep it until no worker has waited for this many steps.
+_LONG_QUEUE, _IMBALANCE = 3, 1.5
+"""A layer leaves a checker that has so many more open requests than another, or so many times its time more work."""
 _GROWTH_SECONDS = 2.0  # If workers still have to wait after this long, the host starts another checker.
 _HURRY_SECONDS = 0.5  # An exiting host first lets its idle cores do, since a new priority may take a new checker.
 _RESTART_SECONDS = 30.0  # The wait for the next checker, after several in a row ended without an answer.
@@ -74,6 +77,7 @@ class _Checker:
     started: float
     heard: float
     idle: bool  # Whether it runs only on idle cores.
+    gpu: int = 0
     retiring: bool = False
     replaced: bool = False
     """It was killed because its priority could not be raised. It may die slowly, so its requests move at once."""
@@ -81,6 +85,16 @@ class _Checker:
     awaits_data_since: float = math.inf
     pending: list[_Request] = field(default_factory=list)  # In the order in which it will answer.
     cpu_seconds: float = 0.0
+    layers: dict[int, float] = field(default_factory=dict)  # Those whose samples it gets, with `SpotCheck.seconds`.
+
+    @property
+    def seconds_a_step(self) -> float:
+        return sum(self.layers.values())
+
+    def should_give(self, layer: int, to: "_Checker") -> bool:
+        """With a margin, since the other checker would have to build the layer."""
+        has_more_work = self.seconds_a_step - to.seconds_a_step > _IMBALANCE * self.layers[layer]
+        return has_more_work or len(self.pending) - len(to.pending) >= _LONG_QUEUE
 
     def cpu_seconds_since_last_asked(self) -> float:
         before = self.cpu_seconds
@@ -91,10 +105,10 @@ class _Checker:
 
 
 class CheckDispatcher:
-    """Owns a host's checkers. `start` starts one, and `warn` tells the user that checks are being skipped."""
+    """Owns a host's checkers. `start` starts one on a GPU, and `warn` tells the user that checks are being skipped."""
 
     def __init__(
-        self, start: Callable[[], Child], poller: zmq.Poller, settings: Settings, warn: Callable[[str], None]
+        self, start: Callable[[int], Child], poller: zmq.Poller, settings: Settings, warn: Callable[[str], None]
     ) -> None:
         self.finding: Finding | None = None
         self._start, self._poller, self._warn = start, poller, warn
@@ -102,7 +116,8 @@ class CheckDispatcher:
         """Differences from other hosts' samples, and when each becomes a finding. Until then, the worker that asked can
         make a better one, since it asks a third host which of the two is wrong."""
         self._errors: Counter[str] = Counter()
-        self._max_checkers = min(settings.workers, len(os.sched_getaffinity(0)))
+        self._gpus = settings.gpus
+        self._max_checkers = 1 if settings.gpus else min(settings.workers, len(os.sched_getaffinity(0)))
         self._timeout = _HUNG_DEADLINES * settings.deadline
         self._checkers: list[_Checker] = []
         self._wanted = 1
@@ -184,7 +199,7 @@ class CheckDispatcher:
 
     def _dispatch(self, request: _Request) -> None:
         """A sample that two checkers died on may be the cause of their deaths, so it is left unchecked."""
-        checker = self._choose() if request.checkers_lost < 2 else None
+        checker = self._choose(request.message) if request.checkers_lost < 2 else None
         # A checker that has only just died still takes the request, which then goes to its successor.
         if not (
             checker and (send_with_file(checker.child.link, request.message, request.file) or checker.child.has_hung_up)
@@ -194,28 +209,43 @@ class CheckDispatcher:
         checker.heard = checker.heard if checker.pending else self._now
         return checker.pending.append(request)
 
-    def _choose(self) -> _Checker | None:
-        """Retires old checkers, starts a new one if needed, and returns the least busy."""
+    def _gpu_of(self, check: SpotCheck) -> int:
+        return slot_number(check.checked_by or check.worker) % self._gpus if self._gpus else 0
+
+    def _choose(self, check: SpotCheck) -> _Checker | None:
+        """A layer stays with one checker, so that only one builds it, and a slow layer waits behind no other."""
+        candidates, layer = self._active_checkers(self._gpu_of(check)), check.layer
+        if layer is None:
+            return min(candidates, key=lambda checker: (len(checker.pending), checker.seconds_a_step), default=None)
+        if own := next((checker for checker in candidates if layer in checker.layers), None):
+            candidates = [other for other in candidates if own.should_give(layer, other)] or [own]
+            del own.layers[layer]
+        if chosen := min(candidates, key=lambda checker: checker.seconds_a_step, default=None):
+            chosen.layers[layer] = check.seconds
+        return chosen
+
+    def _active_checkers(self, gpu: int) -> list[_Checker]:
+        """It retires old checkers, and starts a new one if all have work."""
         for checker in (checker for checker in self._checkers if not checker.retiring):
             paid_off = _SETUP_SHARE * (self._now - checker.started) >= checker.setup_seconds - _FREE_SETUP_SECONDS
             if paid_off and checker.setup_seconds and abs(self._step - checker.first_step) >= _LIFETIME_STEPS:
                 checker.retiring = True
                 checker.child.hang_up()
-        active = [checker for checker in self._checkers if not checker.retiring]
+        active = [checker for checker in self._checkers if not checker.retiring and checker.gpu == gpu]
         if (
             len(active) < self._wanted
-            and all(checker.pending for checker in active)
-            and (child := self._try_to_start())
+            and all(checker.pending or checker.layers for checker in active)
+            and (child := self._try_to_start(gpu))
         ):
             idle = self._may_idle and self._step >= self._priority_until and _set_policy(child, os.SCHED_IDLE)
-            active.append(_Checker(child, self._step, self._now, self._now, idle))
+            active.append(_Checker(child, self._step, self._now, self._now, idle, gpu))
             self._checkers.append(active[-1])
-        return min(active, key=lambda checker: len(checker.pending), default=None)
+        return active
 
-    def _try_to_start(self) -> Child | None:
+    def _try_to_start(self, gpu: int) -> Child | None:
         """Returns None on failure: a host that is short of memory or processes should keep training."""
         try:
-            return self._start() if self._now >= self._start_at else None
+            return self._start(gpu) if self._now >= self._start_at else None
         except (UnbrokenError, OSError) as error:
             self._start_at = self._now + _RESTART_SECONDS
             self._warn_skipped("the process that runs them cannot be started", str(error))
@@ -308,7 +338,7 @@ class CheckDispatcher:
         """Starts a one-off checker for each new kind of write to shared state. If True, that checker will answer."""
         if answer.difference or self._side_effects.issuperset(answer.side_effects):
             return False
-        if (child := self._try_to_start()) is None:
+        if (child := self._try_to_start(self._gpu_of(request.message))) is None:
             return False
         self._side_effects.update(answer.side_effects)
         if not send_with_file(child.link, SpotCheck(answer.id, self._step, True), request.file):
