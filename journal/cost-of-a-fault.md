@@ -61,3 +61,25 @@ A restarted host's worker was up after 7 to 9 s on llama-12, and 5 s on local-12
 - The planner's penalties for a change can keep a poor layout for good. A simulated run that was down to three workers stayed a quarter slower than it could be. A shape with a group of one is no longer favoured, but wider ones still are.
 - A quiesce waits for the longest pass, 0.15 to 0.3 s on llama-12. A worker could answer at once, and check its state later.
 - An eviction still brings a quiesce, only for its `layout` event. That usually moves nothing now, and takes about 0.1 s.
+
+## With a large state
+
+`benchmarks/large_state.py` kills one worker, waits for its return, and then kills a whole stage. These are seconds from three runs each of fd492f3f and 27735b0a, in turn, with all three settings at once on one machine.
+Other tenants took up to a tenth of the processor time, and some runs did not reach their end in the time that we allowed. The newer commit includes other work.
+
+| | llama-12, before | after | 2 GiB, before | after | 2 GiB in 7 GiB, before | after |
+|---|---|---|---|---|---|---|
+| repair: until the layout | 0.55, 0.46, 0.47 | 0.56, 0.42, 0.37 | 0.40, 0.50, 0.52 | 0.43, 0.37, 0.35 | 0.49, 0.46, 0.42 | 0.43, 0.41, 0.40 |
+| join: everybody waits | 0.29, 0.40, 0.27 | 0.39, 0.42, 0.42 | 0.93, 1.04 | 1.77, 1.35, 1.50 | **4.56, 4.15** | **2.20, 1.81, 1.66** |
+| restore: until loaded | 2.0, 1.8, 1.1 | 1.6, 0.9, 1.3 | 3.8 | 4.8, 4.1, 5.5 | 3.7 | 7.8, 5.4 |
+
+The limit for a join or a restore is one copy into new memory: 0.3 to 0.5 s for 2 GiB. The worst was the join without spare memory, which is the usual one for a large model.
+Everybody waited while the newcomer built its layers, filled a second set of tensors, and copied from those. On a virtual machine the new pages cost more than the copying. Three changes:
+
+- A newcomer without the memory to follow as a learner still builds its layers while the others train.
+- A load keeps layers that are built already. It used to drop them, also a learner's, and every survivor's in a restore.
+- A snapshot goes straight into the weights, and the optimizer keeps the tensors that arrived. In one process that took 2.5 s for 2 GiB, against 4.4 s.
+
+A learner's join got slower. The likely cause is that shared gradient sums now get their pages during the load, and not in the first step. We did not check that.
+The restore did not gain, and may have lost: the figures overlap too little to rule that out, and the old version has only one run. About half of it is building layers whose values are then overwritten.
+It also makes one request at a time, which a remote store would show and this machine does not. Reading ahead while the layers are built is the next thing to try.

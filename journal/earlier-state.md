@@ -39,3 +39,11 @@ We reasoned about the first five, and built none of them. The step is computed a
 One accidental guard is gone: a restore made the survivor reproduce the steps since the checkpoint, which would have exposed a machine that had turned bad in just that step.
 
 The order has no state on the coordinator. A successor that finds a half-undone step completes the undo. A tie still costs a restore.
+
+## What it showed
+
+`tests/coordinator/single_losses.py` killed 42 and froze 58 workers at random moments, in two stages of two machines. 24 took the coordinator along.
+There were 13 undone steps, no restore, and the reference's bits. Two earlier attempts ended in mistakes of the new test itself: a wait that could not end, and a reference run that was too long.
+1,400 seeds of the simulation passed its new check. Leaving out the copy took about 300 ms from llama-12's step ([one-sweep.md](one-sweep.md#what-it-gained)).
+
+A frozen partner is still awaited until its eviction, since it may wake with its hashes, and an undo costs a whole step.

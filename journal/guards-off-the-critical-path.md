@@ -51,7 +51,7 @@ to one slow start. So the agent measures: checkers get priority if they had less
 
 It reuses freed pages, loads weights straight from the sample's file, and skips rows of zeros when it checks a rounding. Reusing the samples' files is not built.
 
-## The copy before each update stays where it was
+## The copy before each update
 
 **In the background (62d8c2e4).** A thread copied the state during the passes into two files that took turns. It passed the tests of stops, and gained nothing. It differs
 from a throwaway version that gained 1.05 on six workers, for these reasons:
@@ -62,8 +62,4 @@ from a throwaway version that gained 1.05 on six workers, for these reasons:
 
 It also needs twice the temporary space, and does nothing for a GPU or for a host with one core.
 
-**No copy unless an update could outlast a stop** was not built. An earlier ablation bounds its gain at about 5% on a Llama. A stop during a first hang in a stock optimizer, or just after a tie, would
-fall back on the last checkpoint. And a machine that is to repeat a lost replica's update needs the earlier state too.
-
-**Next to try.** Overwrite one file in place just before the update, in the same sweep as the hash that precedes it. At that point the replicas have agreed, so one file is enough,
-and no pass can disturb it. On a GPU, make the clone on a second stream during the passes.
+**No copy unless an update could outlast a stop** was built later, and won: see [earlier-state.md](earlier-state.md).
