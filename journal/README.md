@@ -208,9 +208,9 @@ The targets of 0.4, each with its figure, its bottleneck and what to try next:
 | A start on 500 hosts within 60 s | 57 to 59 s in three runs on 497, with no eviction ([bounded-load.md](bounded-load.md)). Four later changes have not run on real hosts, and the hashes were not compared with `bbf2f81a`'s. | Preflights of up to 30 s, and step 1, which is computed twice. | `make storm-scale`, which has not run in full. Then 1,000 hosts. |
 | A failover in 2 s, and an eighth of the hosts in 3 s | About 1.5 and 2.5 s, in one run each. A lone return now costs a quiesce of 1.3 s, which may endanger the 97% through ten faults. | Each relay's host sends a successor its whole table. If nearly all relays die at once, healthy workers are evicted. | Ten faults on real hosts. |
 | 70% of the ideal on cluster-512 | Not begun. `bbf2f81a` has 57%. | The slowest worker, the all-reduce's tail, and packets. | Choose during the step who runs each micro-batch. |
-| 1.4 times `bbf2f81a` on llama-12, and 1.2 on local-12 | 1.11 to 1.20, and 1.05 to 1.10, in three pairs ([guards-off-the-critical-path.md](guards-off-the-critical-path.md)). The peers and the ideal were not run. | The state's copy before each update, which a background copy did not cure, and all that follows the last pass. | Write the copy in the same sweep as the hash. Explain why 2 of 18 runs took 80 MiB more, and 3 had a second layout. Time the start on an idle machine, since the preflight has grown. |
+| 1.4 times `bbf2f81a` on llama-12, and 1.2 on local-12 | 1.11 to 1.20, and 1.05 to 1.10, in three pairs ([guards-off-the-critical-path.md](guards-off-the-critical-path.md)). The peers and the ideal were not run. | All that follows the last pass ([one-sweep.md](one-sweep.md)). | Explain why 2 of 18 runs took 80 MiB more, and 3 had a second layout. Time the start on an idle machine, since the preflight has grown. |
 | GPUs | `--device cuda` passes on the stand-in, with tensors lent from device to device, and has never run on a GPU: all requests for one failed ([cuda.md](cuda.md)). | Unknown without a GPU. | `make test-cuda` on a GPU. |
-| Real pools | Unequal memory, `--machine` and `--rack` work ([unequal-hosts.md](unequal-hosts.md)). Of 531 joins of equal memory, 2 gave up a replica and 76 were predicted over 3% slower. | One loss in a group of two can still cost a restore. | Repeat that update on another machine. Then sites and churn. |
+| Real pools | Unequal memory, `--machine` and `--rack` work ([unequal-hosts.md](unequal-hosts.md)). Of 531 joins of equal memory, 2 gave up a replica and 76 were predicted over 3% slower. |  | Sites and churn. |
 | No restore for one lost host, and cheap faults with a large state | 100 kills and freezes in two stages of two machines gave 13 undone steps and no restore ([earlier-state.md](earlier-state.md)). With 2 GiB, a join stalls for 1.4 to 2.2 s and a restore takes 4 to 8 s, where a copy takes 0.4 ([cost-of-a-fault.md](cost-of-a-fault.md#with-a-large-state)). | New pages, and building layers that are then overwritten. A frozen partner in an update is awaited until its eviction. | Read a checkpoint ahead, with several requests. Undo a tie too. Overlap a GPU's copy to the host with the passes. |
 | The user's own module, and a live run | `save`, `stop`, `drain`, `evaluate` and several held-out sets work, on up to 12 hosts. | | `Job(model=...)`, on `numerics/own_names.py`. Buffers of `accumulate` must be exempt in `agent/init_from/buffers.py`. |
 | A resume with another future | Not built for `lr_scheduler`, a `Mixture`'s weights or the evaluation. | A checkpoint holds the rate of the next step too, and the table of rates ends at the last. Stored pins of the code include all three. | Accept a stock scheduler whose settings agree up to the step after the last one trained. Pin a form of the code without these fields beside today's. |

@@ -1750,6 +1750,8 @@ No independent reader has checked these yet. See [earlier-state.md](earlier-stat
 | Three tests of `test_ties.py` that forbade a restore | They forbid an undo too. |
 | `test_the_coordinator_and_a_worker_killed_between_a_decision_and_its_update` | It demands one undo where it demanded one restore, and forbids a restore. |
 | `tests/simulation/checks/losses.py` | A new check of every seed: one lost host costs no restore while each stage has a holder on another. |
+| That check, once more | It first also forbade a restore with no host lost, which scripts cause by wrong updates that they do not declare. It now applies if exactly one host is lost and no link is cut. |
+| `test_the_history_catches_a_faulty_side_that_is_left_alone`, `test_early_samples.py` | Their stand-ins for `digests` and `verify` take a new keyword. No assertion changed. |
 
 ## Computing on through a join
 
