@@ -1771,4 +1771,4 @@ No independent reader has checked these yet. See [rerouting.md](rerouting.md).
 | `tests/jobs/restless.py` | It switches rerouting off unless a test asks for it, since rerouting would forestall the offloads that its older tests wait for. Three new cases have it on, one with kills. |
 | The simulation's faults in an offload | They also strike in a reroute, at two further points. A new planted bug loses a rerouted micro-batch's return address. |
 | The in-flight checks of `tests/simulation/instrumented.py` and `tests/plan/test_plans.py` | Stricter: a repair may no longer exceed the limit. |
-| `test_a_late_input_delays_no_other_and_forwards_come_first` | A late input no longer keeps a place within the limit. |
+| `test_a_late_input_delays_no_other` | A late input no longer keeps a place within the limit. |

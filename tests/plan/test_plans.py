@@ -330,7 +330,7 @@ def test_equal_workers_and_equal_layers_get_even_dp_groups() -> None:
         assert max(map(len, layout.dp_groups)) < 2 * min(map(len, layout.dp_groups)), count
 
 
-def test_a_late_input_delays_no_other_and_forwards_come_first() -> None:
+def test_a_late_input_delays_no_other() -> None:
     layout = Layout(
         (Chunk(0, 1, 0, 3), Chunk(1, 2, 1, 3), Chunk(2, 3, 2, 1)), (("a",), ("b",), ("c",)), ((6,),) * 3, "1f1b"
     )

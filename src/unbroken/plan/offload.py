@@ -30,7 +30,7 @@ from unbroken.preflight.profile import JobProfile
 
 _OFFLOAD_IMBALANCE, _REROUTE_IMBALANCE = 1.3, 1.1
 """A sender must have this many times its peer's work left, since speeds do not last. An offload also wastes a pass."""
-_OFFLOAD_MARGIN, _REROUTE_MARGIN = 1.4, 0.7
+_OFFLOAD_MARGIN, _REROUTE_MARGIN = 1.4, 1.0
 """The lead that remains must be this many times what the peer needs for the micro-batch."""
 _MIN_SECONDS = 0.02
 """A smaller gain is not worth a message."""

@@ -4,9 +4,8 @@ A worker has a queue of micro-batches for each of its model chunks. Of the passe
 within the chunk's in-flight limit, it runs the one that is furthest behind in an ideal pipeline. Unlike a fixed list of
 passes, this rule never waits for one message while another pass could run.
 
-With one chunk per stage, forward passes are preferred, since backward passes that pile up can be offloaded to a peer
-replica. That gives 1F1B: forward passes run up to the limit, and then each backward pass admits one more. For example,
-with limits of 2 and 1:
+With one chunk per stage that gives 1F1B: forward passes run up to the limit, and then each backward pass admits one
+more. For example, with limits of 2 and 1:
 
     stage 0    F0  F1  .   B0  F2  B1  F3  B2  .   B3
     stage 1    .   F0  B0  F1  B1  F2  B2  F3  B3
@@ -49,8 +48,6 @@ class PassScheduler:
         """A step that resumes after a repair has passes that are `done`, and `deferred` weight passes that are not."""
         self._forwards_first = TRAITS[layout.schedule].forwards_first
         self._chunk_count, self._pipelines = len(layout.chunks), layout.pipelines
-        self._head_start = sum(layout.quotas[0]) + 2 * self._chunk_count if len(queues) == 1 else 0
-        """The forward passes' bonus in `_ideal_tick`. With one chunk per stage, any of them beats any backward pass."""
         self._deferred = deque(deferred)
         self._offloaded: list[Pass] = []
         """The forward passes of micro-batches that peer replicas have offloaded to this worker."""
@@ -186,5 +183,5 @@ class PassScheduler:
         With 4 chunks, a pipeline's second micro-batch goes forward in ticks 1 to 4, and backward in ticks 6 to 9.
         """
         forward = pass_.kind == FORWARD and pass_ not in self._offloaded
-        depth = pass_.chunk - self._head_start if forward else 2 * self._chunk_count - pass_.chunk
+        depth = pass_.chunk if forward else 2 * self._chunk_count - pass_.chunk
         return pass_.micro_batch / self._pipelines + depth
