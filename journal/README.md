@@ -97,7 +97,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [steady-layouts.md](steady-layouts.md) | Why calm runs changed their layout, and what a new layout must now earn. |
 | [idle-hosts.md](idle-hosts.md) | Designs against waiting on one-core hosts, ranked in a model and tried on 64. |
 | [offloading.md](offloading.md) | Balancing within a step, by handing backward passes to peer replicas. |
-| [rerouting.md](rerouting.md) | Deciding during the step who runs a micro-batch: five designs, an oracle, and 128 hosts. |
+| [rerouting.md](rerouting.md) | Deciding during the step who runs a micro-batch: the designs, an oracle, and 128 hosts. |
 
 ## Communication
 
@@ -251,4 +251,4 @@ On one machine the bottleneck is Python's overhead, in many small pieces ([cheap
 
 On many hosts, passes take 1.3 times as long as in a plain loop, mostly because [the network uses the same core](network-price.md).
 A fifth of a step on cluster-64 is waiting for hosts whose speed has just changed. Half of a step on short-64 is waiting: for the pipeline to fill and drain, and for the first stages'
-all-reduce, which no computation overlaps ([two-way.md](two-way.md)). We would next try routing forward passes by load ([idle-hosts.md](idle-hosts.md#what-is-left)).
+all-reduce, which no computation overlaps ([two-way.md](two-way.md)). Routing by load gains only a few per cent ([rerouting.md](rerouting.md#what-stands-in-the-way)).
