@@ -4,7 +4,7 @@
 The integer sums let any replica run any micro-batch, so we expected much from choosing during the step.
 
 **Result.** A worker that falls behind now passes micro-batches that it has not begun to a replica of an adjacent rank (`plan/offload.py`).
-That gains 2 to 4% in a model, and **1.6 ± 1.6% on 128 real hosts.** An oracle would gain 13 to 19%, but no design that must run a backward pass where its forward pass ran came near that.
+That gains 2 to 4% in a model, and **1.6 ± 1.6% on 128 real hosts.** An oracle would gain 15 to 23%, but no design that must run a backward pass where its forward pass ran came near that.
 
 ## The model
 
@@ -60,7 +60,7 @@ Commit `2c4226ba` switched the rules from step to step, in one run with cluster-
 | rerouting | 10.22 ± 0.15 | 75.1 ± 0.8% | 0.7 |
 | and no preference for forward passes | 10.16 ± 0.15 | 75.1 ± 1.1% | 0.8 |
 
-Four steps took about 11 s, since a worker was suspected, and two of those fell on the old rules. Without them the three rows are level. The model expects 2 to 3% at this size, which this run neither shows nor rules out.
+Four steps took about 11 s, since a worker was suspected or came back, and two of those fell on the old rules. Without them the gain is 0.7%. The model expects 2 to 3% at this size, which this run neither shows nor rules out.
 
 ## What stands in the way
 
@@ -72,5 +72,5 @@ Idle replicas could compute its last input gradients in parallel, and the first 
 
 ## Wrong guesses
 
-- That the slowest worker is the loss. Even on steady hosts fixed routes are idle for 1.0 s, and the oracle for 0.7.
+- That the slowest worker is the loss. Even on steady hosts fixed routes are idle for 1.0 s, and the oracle for 0.8.
 - That a forward pass takes 45% of the time. That was step 1, whose memory is new. It is 37%, and we tuned on the wrong figure at first.
