@@ -4,9 +4,11 @@ import time
 from collections.abc import Callable, Generator, Mapping
 from contextlib import closing
 from functools import cached_property
+from typing import cast
 
 from unbroken.checkpoint.catalog import read_manifest, saved_steps
-from unbroken.checkpoint.shards import read_layer_states
+from unbroken.checkpoint.read_ahead import ReadAhead
+from unbroken.checkpoint.shards import read_layer_states, reading_order
 from unbroken.checkpoint.store import Store, StoreError
 from unbroken.checkpoint.store.timeouts import CancellableStore, ReadThreads
 from unbroken.checkpoint.writer import Writer
@@ -38,9 +40,11 @@ class CheckpointReader:
         self, step: int, constants: Mapping[str, State], check: Callable[[], None]
     ) -> Generator[tuple[str, State], None, None]:
         """Like `read_layer_states`. `check` is called while it waits, and cancels the read by raising."""
-        with closing(CancellableStore(self._store, self._readers, self._timeout, check)) as store:
+        ahead = ReadAhead(self._store, self._readers)
+        with closing(CancellableStore(cast(Store, ahead), self._readers, self._timeout, check)) as store:
             try:
-                yield from read_layer_states(store, read_manifest(store, step), constants.keys(), constants)
+                ahead.expect(reading_order(manifest := read_manifest(store, step), constants.keys()))
+                yield from read_layer_states(store, manifest, constants.keys(), constants)
             except StoreError:
                 self._readers.system.sleep(_RETRY_SECONDS)
                 raise
@@ -48,6 +52,8 @@ class CheckpointReader:
                 if max(saved_steps(store), default=0) > step:
                     raise StoreError(f"The checkpoint of step {step} was replaced while it was read.") from None
                 raise
+            finally:
+                ahead.expect(())  # Frees the answers, even if a request that hangs keeps the store.
 
 
 class LayoutLoader:
