@@ -211,7 +211,7 @@ The targets of 0.4, each with its figure, its bottleneck and what to try next:
 | 1.4 times `bbf2f81a` on llama-12, and 1.2 on local-12 | 1.11 to 1.20, and 1.05 to 1.10, in three pairs ([guards-off-the-critical-path.md](guards-off-the-critical-path.md)). The peers and the ideal were not run. | All that follows the last pass ([one-sweep.md](one-sweep.md)). | Explain why 2 of 18 runs took 80 MiB more, and 3 had a second layout. Time the start on an idle machine, since the preflight has grown. |
 | GPUs | `--device cuda` passes on the stand-in, with tensors lent from device to device, and has never run on a GPU: all requests for one failed ([cuda.md](cuda.md)). | Unknown without a GPU. | `make test-cuda` on a GPU. |
 | Real pools | Unequal memory, `--machine` and `--rack` work ([unequal-hosts.md](unequal-hosts.md)). Of 531 joins of equal memory, 2 gave up a replica and 76 were predicted over 3% slower. |  | Sites and churn. |
-| No restore for one lost host, and cheap faults with a large state | 100 kills and freezes in two stages of two machines gave 13 undone steps and no restore ([earlier-state.md](earlier-state.md)). With 2 GiB, a join stalls for 1.4 to 2.2 s and a restore takes 4 to 8 s, where a copy takes 0.4 ([cost-of-a-fault.md](cost-of-a-fault.md#with-a-large-state)). | New pages, and building layers that are then overwritten. A frozen partner in an update is awaited until its eviction. | Read a checkpoint ahead, with several requests. Undo a tie too. Overlap a GPU's copy to the host with the passes. |
+| No restore for one lost host, and cheap faults with a large state | 100 kills and freezes in two stages of two machines gave 13 undone steps and no restore ([earlier-state.md](earlier-state.md)). With 2 GiB, a join stalls for 1.4 to 2.2 s and a restore takes 4 to 8 s, where a copy takes 0.4 ([cost-of-a-fault.md](cost-of-a-fault.md#with-a-large-state)). | New pages, and building layers that are then overwritten. A frozen partner in an update is awaited until its eviction. | Read a checkpoint while the layers are built. Undo a tie too. Overlap a GPU's copy to the host with the passes. |
 | The user's own module, and a live run | `save`, `stop`, `drain`, `evaluate` and several held-out sets work, on up to 12 hosts. | | `Job(model=...)`, on `numerics/own_names.py`. Buffers of `accumulate` must be exempt in `agent/init_from/buffers.py`. |
 | A resume with another future | Not built for `lr_scheduler`, a `Mixture`'s weights or the evaluation. | A checkpoint holds the rate of the next step too, and the table of rates ends at the last. Stored pins of the code include all three. | Accept a stock scheduler whose settings agree up to the step after the last one trained. Pin a form of the code without these fields beside today's. |
 | Steady tests | The gate, declared times and `make quick` exist ([steady-tests.md](steady-tests.md)). The three passes in a row, one beside 16 busy processes, have not run. | The failure detector keeps the real clock. | Run `make record` on an idle machine. |

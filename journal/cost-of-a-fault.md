@@ -82,4 +82,13 @@ Everybody waited while the newcomer built its layers, filled a second set of ten
 
 A learner's join got slower. The likely cause is that shared gradient sums now get their pages during the load, and not in the first step. We did not check that.
 The restore did not gain, and may have lost: the figures overlap too little to rule that out, and the old version has only one run. About half of it is building layers whose values are then overwritten.
-It also makes one request at a time, which a remote store would show and this machine does not. Reading ahead while the layers are built is the next thing to try.
+
+It also made one request at a time, which a remote store shows and a local disk does not. A worker now keeps three more under way (`checkpoint/read_ahead.py`).
+These are seconds to read about 300 MiB, in turn in one process of a busy machine. The slow store is a model: each request sleeps for 30 ms, and for its bytes at 80 MB/s. No real bucket was timed.
+
+| | one at a time | four |
+|---|---|---|
+| slow store, tensors of 5 MiB | 5.4, 5.3, 5.2 | 1.7, 1.6, 1.6 |
+| slow store, tensors of 64 MiB | 6.5, 6.7, 6.5 | 2.3, 2.4, 2.2 |
+| page cache, tensors of 5 MiB | 0.55, 0.61, 0.91 | 0.68, 0.97, 0.92 |
+| page cache, tensors of 64 MiB | 0.56, 0.58, 0.62 | 0.59, 0.67, 0.71 |

@@ -22,7 +22,7 @@ _Request = tuple[str, int] | tuple[str, int, int, int]
 
 
 class ReadAhead:
-    """Wraps a store. An early answer serves only once, so a request that is repeated for being late goes to the store."""
+    """Wraps a store. An early answer serves only once, so the repeat of a late request goes to the store."""
 
     def __init__(self, store: Store, threads: ReadThreads) -> None:
         self._store, self._threads, self._lock = store, threads, threading.Lock()
