@@ -228,6 +228,16 @@ def wrapping_autograd_functions(wrapper: Callable[..., Any]) -> Iterator[None]:
         del base.apply
 
 
+def set_data(tensor: Tensor, value: Tensor) -> None:
+    """As `tensor.data = value`, also between kinds of device for which PyTorch has no such assignment."""
+    if torch._has_compatible_shallow_copy_type(tensor, value):
+        tensor.data = value
+        return
+    other = nn.Parameter(value, tensor.requires_grad) if isinstance(tensor, nn.Parameter) else value
+    vars(other).update(vars(tensor))
+    torch.utils.swap_tensors(tensor, other)
+
+
 def has_backward_hooks(module: nn.Module) -> bool:
     return bool(module._backward_hooks or module._backward_pre_hooks)
 

@@ -80,6 +80,8 @@ def test_a_skipped_step_has_no_after_step() -> None:
         ("calls", lambda module: setattr(module, "calls", module.calls + 1)),
         ("cache", lambda module: module.cache.add_(1)),
         ("weight", lambda module: module.weight.mul_(0.5)),
+        ("weight", lambda module: module.weight.data.mul_(0.5)),
+        ("bias", lambda module: setattr(module.bias, "data", module.bias * 0.5)),
         ("history", lambda module: setattr(module, "history", torch.zeros(5, 2))),
     ],
 )

@@ -1,9 +1,10 @@
-"""Cuts a job's `model` into layers, each of which runs the model's own `forward` with only its own weights.
+"""Cuts a model into layers, each of which runs the model's own `forward` with only its own weights.
 
+    shell.py                 runs `forward` for one layer. The rest is for a job's `model`:
     hollow.py, deferred.py   build the model without memory, and give one layer's weights their initial values
-    shell.py, values.py      run `forward`, see its calls, and describe their results
+    calls.py, values.py      see the calls in `forward`, and describe their results
     trial.py, finding.py     find the cuts in the preflight, and compare the layers with the whole model
-    piece.py, replay.py      are a layer and its pass
+    piece.py, replay.py      are a layer and its pass, with attributes.py and shortcut.py
 
 Start with replay.py.
 """

@@ -15,7 +15,7 @@ from typing import Any
 
 from torch import nn
 
-from unbroken.cutting.hollow import Place
+from unbroken.cutting.shell import Place
 from unbroken.numerics.update.code_names import names_in
 from unbroken.numerics.update.libraries import package_of
 from unbroken.torch_private import CALL_OVERRIDE, forward_hooks

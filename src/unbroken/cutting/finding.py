@@ -13,12 +13,13 @@ from typing import Any
 from msgspec.structs import replace
 from torch import Tensor, nn
 
+from unbroken.cutting.calls import Anatomy
 from unbroken.cutting.deferred import Advances
 from unbroken.cutting.hollow import Hollow
 from unbroken.cutting.outline import Outline
 from unbroken.cutting.piece import Piece, attributes_of
 from unbroken.cutting.replay import AnotherBranch
-from unbroken.cutting.shell import Anatomy, ancestors, cannot_cut, line_in
+from unbroken.cutting.shell import ancestors, cannot_cut, line_in, uses_of_parameters
 from unbroken.cutting.trial import Trial, hashes_of
 from unbroken.errors import Refused, UnbrokenError
 from unbroken.job import Job
@@ -184,14 +185,9 @@ def _check_after_steps(anatomy: Anatomy, outline: Outline) -> None:
 
 def _ties(anatomy: Anatomy, outline: Outline) -> tuple[tuple[tuple[int, str], ...], ...]:
     """The parameters that several layers hold."""
-    uses: dict[Tensor, dict[int, str]] = {}
-    for index in range(len(outline.layers)):
-        for attribute, path in attributes_of(anatomy, outline, index).items():
-            held = [(attribute, anatomy.tensors[path])] if path in anatomy.tensors else []
-            for name, weight in held or anatomy.model.get_submodule(path).named_parameters(attribute):
-                if isinstance(weight, nn.Parameter):
-                    uses.setdefault(weight, {}).setdefault(index, name)
-    return tuple(tuple(by_layer.items()) for by_layer in uses.values() if len(by_layer) > 1)
+    paths = [attributes_of(anatomy, outline, index) for index in range(len(outline.layers))]
+    groups = (dict(reversed(uses)) for uses in uses_of_parameters(anatomy.model, paths))  # One name for each layer.
+    return tuple(tuple(sorted(by_layer.items())) for by_layer in groups if len(by_layer) > 1)
 
 
 class _Comparison:

@@ -1,32 +1,24 @@
 """Builds a model whose weights take no memory, and gives them their initial values on request."""
 
 import inspect
-import math
 from collections.abc import Callable, Collection, Iterator
 from contextlib import AbstractContextManager, nullcontext
 from types import CodeType
-from typing import Any
 
 import torch
 from torch import Tensor, nn
 
 from unbroken.cutting.deferred import Advances, Deferred, Tape
+from unbroken.cutting.shell import Place, stand_in
 from unbroken.device.interface import default_device
 from unbroken.errors import Refused
 from unbroken.numerics.digests import keyed
 from unbroken.numerics.overlap import overlapping_within
+from unbroken.torch_private import set_data
 
-Place = tuple[nn.Module, str]
-"""A module and the name of one of its attributes."""
 _LOADING = ("load_state_dict", "from_pretrained")
 _SET_NO_VALUES = ("__init__", "__deepcopy__", "_apply")
 """Constructors, copies and conversions."""
-
-
-def stand_in(shape: Any, dtype: torch.dtype, device: torch.device | str) -> Tensor:
-    """A tensor whose elements are all the same NaN in memory. So what is computed from it by mistake is NaN."""
-    value = math.nan if dtype.is_floating_point or dtype.is_complex else 0
-    return torch.full((), value, dtype=dtype, device=device).expand(shape).detach()
 
 
 def places_of_tensors(model: nn.Module) -> Iterator[tuple[str, Place, Tensor]]:
@@ -68,7 +60,7 @@ class Hollow:
             self._set(path, stand_in(self.tensors[path].shape, self.tensors[path].dtype, self._device_of(path)))
 
     def _set(self, path: str, value: Tensor) -> None:
-        self.tensors[path].data = value.to(self._device_of(path))
+        set_data(self.tensors[path], value.to(self._device_of(path)))
 
     def _device_of(self, path: str) -> torch.device:
         """As after `model.to(device)`, which leaves plain attributes where they are."""

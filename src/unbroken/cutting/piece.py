@@ -12,9 +12,10 @@ from torch import Tensor, nn
 from torch.utils.checkpoint import checkpoint
 
 from unbroken.cutting.attributes import changed, snapshot
+from unbroken.cutting.calls import Anatomy, Call
 from unbroken.cutting.outline import Outline
 from unbroken.cutting.replay import MODES, Make, Passed, Replay
-from unbroken.cutting.shell import Anatomy, Call, ancestors
+from unbroken.cutting.shell import ancestors, hold
 from unbroken.cutting.shortcut import Shortcut, has_log
 from unbroken.cutting.values import Values
 from unbroken.device.interface import default_device
@@ -23,7 +24,6 @@ from unbroken.numerics.outputs import checked_outputs
 from unbroken.numerics.own_names import AROUND, OWN_NAMES, OwnNames, first_uses
 from unbroken.numerics.state import read_json, write_json
 from unbroken.step_number import times_asked
-from unbroken.torch_private import is_persistent
 
 
 def model_arguments(model: nn.Module, inputs: Sequence[Any]) -> tuple[Sequence[Any], dict[str, Any]]:
@@ -82,8 +82,7 @@ class Piece(nn.Module):
         self._may_skip_replay = 0 < index < len(outline.layers) - 1 and outline.layers[index].may_skip_replay
         self._device_type = default_device().torch_device.type
         self._in_eval_mode = [module for module in model.modules() if model.training and not module.training]
-        for name, path in paths.items():
-            self._hold(name, path)
+        hold(self, model, paths)
         held = (*self.named_parameters(), *self.named_buffers())
         self._held = {name: anatomy.paths[id(tensor)] for name, tensor in held}
         setattr(self, OWN_NAMES, OwnNames(paths, first_uses(model), _uses(model)))
@@ -110,14 +109,6 @@ class Piece(nn.Module):
             return outputs
         results = [result]
         return self._run(inputs, lambda *call: results.pop() if results else self._make(*call))[0]
-
-    def _hold(self, name: str, path: str) -> None:
-        if path not in self._anatomy.tensors:
-            self.add_module(name, self._anatomy.model.get_submodule(path))
-        elif isinstance(tensor := self._anatomy.tensors[path], nn.Parameter):
-            self.register_parameter(name, tensor)
-        else:
-            self.register_buffer(name, tensor, is_persistent(*self._anatomy.places[path][0]))
 
     def _replay_and_learn(self, inputs: Sequence[Any], state: tuple[bool, bool, bool]) -> Any:
         self.shortcut, asked, made = None, times_asked(), list[tuple[Call, str, Any]]()

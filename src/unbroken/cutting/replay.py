@@ -17,8 +17,9 @@ import numpy
 from torch import Tensor, nn
 
 from unbroken.cutting.attributes import Hidden, Unknown
+from unbroken.cutting.calls import Anatomy, Call, Observer, names_for, whole_of
 from unbroken.cutting.outline import Outline
-from unbroken.cutting.shell import Anatomy, Call, Shell, cannot_cut, line_in, names_for, place, whole_of
+from unbroken.cutting.shell import Reached, cannot_cut, line_in, place
 from unbroken.cutting.values import CannotMimic, tensors_in
 from unbroken.errors import Refused
 
@@ -60,11 +61,7 @@ class AnotherBranch(Exception):
     """An ordinary error of a pass, since a check may try a layer at another step than that of its inputs."""
 
 
-class _Reached(BaseException):
-    """Ends the model's `forward`."""
-
-
-class Replay(Shell):
+class Replay(Observer):
     def __init__(
         self,
         anatomy: Anatomy,
@@ -103,9 +100,9 @@ class Replay(Shell):
         return self._finish(*self._mimic(_parsed(self._log[1]), names_for(INPUT), (), "its input has"))
 
     def _finish(self, args: Sequence[Any], kwargs: Mapping[str, Any]) -> Any:
-        with suppress(_Reached), ExitStack() as stack:
+        with suppress(Reached), ExitStack() as stack:
             stack.callback(self._hidden.show)
-            output = self._run_forward(args, kwargs)
+            output = self.run_model(args, kwargs)
             if self._answered < len(self._log):
                 raise self._takes_another_way()
             self._require(needed := tensors_in(output))
@@ -130,7 +127,7 @@ class Replay(Shell):
             if any(self.values.name_of(one) is None and one.grad_fn for one in call.operands):
                 raise self._refusal(_UNSEEN)
             self._needed = call.operands
-            raise _Reached
+            raise Reached
         if self._generators and not self._has_begun and self._generators != other_generators():
             raise self._refusal(OWN_RANDOMNESS)
         self._require(call.operands, weights)

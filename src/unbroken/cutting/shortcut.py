@@ -7,7 +7,7 @@ from typing import Any
 import torch
 from torch import Tensor
 
-from unbroken.cutting.shell import Call
+from unbroken.cutting.calls import Call
 from unbroken.cutting.values import PLAIN, tensors_in
 from unbroken.numerics.digests import digest
 from unbroken.torch_private import version_of

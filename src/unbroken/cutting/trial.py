@@ -11,11 +11,12 @@ import torch
 from torch import Tensor, nn
 
 from unbroken.cutting.attributes import assignable, changed, noting_reads, snapshot
+from unbroken.cutting.calls import Anatomy, Call, Observer, names_for
 from unbroken.cutting.hollow import Hollow
 from unbroken.cutting.outline import Layer, Outline
 from unbroken.cutting.piece import model_arguments
 from unbroken.cutting.replay import INPUT, OWN_RANDOMNESS, key_of, other_generators
-from unbroken.cutting.shell import Anatomy, Call, Shell, ancestors, cannot_cut, line_in, names_for, place
+from unbroken.cutting.shell import ancestors, cannot_cut, line_in, place
 from unbroken.cutting.values import tensors_in
 from unbroken.device.host import tensor_digest
 from unbroken.numerics.after_step import has_after_step
@@ -53,7 +54,7 @@ def _is_unit(module: nn.Module) -> bool:
     return bool(list(module.parameters())) or has_after_step(module) or has_backward_hooks(module)
 
 
-class Trial(Shell):
+class Trial(Observer):
     sees_into_units = True
 
     def __init__(self, hollow: Hollow, anatomy: Anatomy, blocks: Sequence[str], seed: Callable[[int], None]) -> None:
@@ -84,7 +85,7 @@ class Trial(Shell):
         self.values.describe((args, kwargs), names_for(INPUT), ())
         self._generators = other_generators()
         with torch.autograd.graph.saved_tensors_hooks(self._save, self._load), noting_reads(self._note_read):
-            output = self._run_forward(args, kwargs)
+            output = self.run_model(args, kwargs)
         code = inspect.unwrap(type(self.anatomy.model).forward).__code__
         end = self._begin("", f"{code.co_filename}, line {code.co_firstlineno}:\n    def forward", False, None)
         self._use(end, tensors_in(output))

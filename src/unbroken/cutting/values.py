@@ -13,7 +13,7 @@ import torch
 from torch import Tensor, nn
 from torch.utils.hooks import RemovableHandle
 
-from unbroken.cutting.hollow import stand_in
+from unbroken.cutting.shell import stand_in
 from unbroken.device.interface import default_device
 from unbroken.torch_private import base_of
 

@@ -18,7 +18,7 @@ from unbroken.numerics.calls import Calls
 from unbroken.numerics.names import layer_name
 from unbroken.numerics.state import SCALARS
 from unbroken.step_number import at_step
-from unbroken.torch_private import is_persistent, version_of
+from unbroken.torch_private import TorchDispatchMode, is_persistent, memory_id, tree_leaves, written_arguments
 
 _MOST_ELEMENTS = 1 << 16
 """A larger buffer gets a sum only if its own module has the `after_step`. It is probably a mask or a table."""
@@ -33,6 +33,20 @@ def has_after_step(module: nn.Module) -> bool:
     except TypeError:  # It is meant for another trainer.
         return False
     return True
+
+
+class _Writes(TorchDispatchMode):
+    """Unlike a tensor's version, this also sees a write through `.data`."""
+
+    def __init__(self) -> None:
+        super().__init__()  # type: ignore[no-untyped-call]
+        self.memories: set[int] = set()
+
+    def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        kwargs = kwargs or {}
+        written = [args[place] if place < len(args) else kwargs.get(name) for place, name in written_arguments(func)]
+        self.memories.update(memory_id(one) for one in tree_leaves(written) if isinstance(one, Tensor))
+        return func(*args, **kwargs)
 
 
 class AfterStep:
@@ -75,11 +89,12 @@ class AfterStep:
         for name, total in sums.items():
             buffer = self._buffer(name)
             buffer.copy_(total if buffer.is_floating_point() or buffer.is_complex() else total.round())
-        before = self._all_else(sums)
+        before, writes = self._all_else(sums, _Writes()), _Writes()
         for path, owner in self._owners.items():
-            with at_step(step), self._calls(f"after_step of {self._name}", f"at step {step}", "after_step", step, path):
+            call = self._calls(f"after_step of {self._name}", f"at step {step}", "after_step", step, path)
+            with call, at_step(step), writes:
                 owner.after_step()
-        after = self._all_else(sums)
+        after = self._all_else(sums, writes)
         for name in sorted(name for name in before.keys() | after.keys() if before.get(name) != after.get(name)):
             raise Refused(
                 f"{self._name} cannot be made exact: `after_step` changes {name}, but may write only persistent "
@@ -107,7 +122,7 @@ class AfterStep:
             added.clone(memory_format=torch.contiguous_format) if earlier is None else earlier + added
         )
 
-    def _all_else(self, sums: Mapping[str, Tensor]) -> dict[str, object]:
+    def _all_else(self, sums: Mapping[str, Tensor], writes: _Writes) -> dict[str, object]:
         """What `after_step` must leave as it is, since an update has hashed it already or no checkpoint holds it."""
         found: dict[str, object] = {}
         for path, module in self._modules.items():
@@ -117,7 +132,7 @@ class AfterStep:
                 if key in self.buffers and (is_persistent(module, name) or key in sums or not _is_nonzero(value)):
                     found[key] = value.shape, value.dtype
                 elif name not in self._unchecked:
-                    found[key] = _outline(value)
+                    found[key] = _outline(value, writes)
         return found
 
 
@@ -126,9 +141,9 @@ def _is_nonzero(buffer: Tensor) -> bool:
     return buffer.numel() > _MOST_ELEMENTS or bool(buffer.any())
 
 
-def _outline(value: object) -> object:
+def _outline(value: object, writes: _Writes) -> object:
     if isinstance(value, Tensor):
-        return id(value), version_of(value)
+        return id(value), memory_id(value), memory_id(value) in writes.memories
     if type(value) in SCALARS:
         return repr(value)
     return id(value), len(value) if isinstance(value, list | dict | set) else 0

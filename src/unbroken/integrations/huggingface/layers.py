@@ -13,11 +13,12 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 
+from unbroken.cutting.shell import hold, place
 from unbroken.device.interface import default_device
 from unbroken.errors import Refused
 from unbroken.integrations.huggingface.mask_branches import MaskBranches
 from unbroken.integrations.huggingface.outline import Outline
-from unbroken.integrations.huggingface.shell import Arguments, Shell, cannot_split, place
+from unbroken.integrations.huggingface.stubs import Arguments, Shell, cannot_split
 from unbroken.integrations.huggingface.transformers_private import collecting_router_logits
 from unbroken.numerics.execution import CompiledCall
 from unbroken.numerics.state import read_json, write_json
@@ -86,12 +87,7 @@ class _Layer(nn.Module):
         self._branches: dict[object, list[bool]] = {}
         """By shape, for batches of nothing but tokens."""
         self._places = {name: place(shell.model, path) for name, path in paths.items()}
-        for name, (parent, attribute) in self._places.items():
-            part = getattr(parent, attribute)
-            if isinstance(part, nn.Module | nn.Parameter):
-                setattr(self, name, part)
-            else:
-                self.register_buffer(name, part)
+        hold(self, shell.model, paths)
 
     def _ready_shell(self) -> Shell:
         """A builder may have replaced one of this layer's modules, and `tied` one of its weights."""

@@ -6,8 +6,8 @@ model did, and the head's shell the same logits. The trial has the real configur
 """
 
 import math
-from collections.abc import Iterator, Mapping, Sequence
-from contextlib import contextmanager, suppress
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import partial
 from itertools import product
@@ -17,13 +17,13 @@ import torch
 from torch import Tensor, nn
 from torch.overrides import TorchFunctionMode
 
+from unbroken.cutting.shell import Answer, ancestors, run_forward
 from unbroken.errors import Refused
 from unbroken.integrations.huggingface.loss import shifted, token_loss
-from unbroken.integrations.huggingface.shell import (
+from unbroken.integrations.huggingface.stubs import (
     Arguments,
     Key,
     Shell,
-    ancestors,
     cannot_split,
     hollow_copy,
     make_constants,
@@ -166,15 +166,19 @@ class _Trial(TorchFunctionMode):
         self._used[-1].add(path)
 
     def _run_whole(self) -> Tensor:
-        with _answering(self._model, self._blocks, self._answer), self:
-            logits: Tensor = self._model(input_ids=self._tokens, use_cache=False, **self._settings).logits
+        with self:
+            logits: Tensor = self._run(self._answer, **self._settings).logits
         if len(self._arguments) != len(self._model.get_submodule(self._blocks)):
             raise cannot_split(self._skeleton, "it does not call each of its blocks once, in order")
         if logits.shape[:-1] != self._tokens.shape:
             raise ValueError(f"the logits have shape {list(logits.shape)}")
         return logits
 
-    def _answer(self, *positional: Any, **named: Any) -> Any:
+    def _run(self, answer: Answer, **settings: Any) -> Any:
+        inputs = {"input_ids": self._tokens, "use_cache": False, **settings}
+        return run_forward(self._model, self._shell.stubs, answer, (), inputs)
+
+    def _answer(self, _: str, positional: Sequence[Any], named: Mapping[str, Any]) -> Any:
         hidden = (arguments := Arguments.of(positional, named)).hidden
         if self._arguments and hidden.shape != self._arguments[0].hidden.shape:
             raise ValueError("the hidden states change their shape")
@@ -284,25 +288,12 @@ class _Trial(TorchFunctionMode):
     def _collects_router_logits(self) -> bool:
         answers: list[bool] = []
 
-        def answer(*_: Any, **__: Any) -> None:
+        def answer(*_: Any) -> None:
             answers.append(is_collecting_router_logits())
 
-        with _answering(self._model, self._blocks, answer), suppress(Exception):  # Only the first call matters.
-            self._model(input_ids=self._tokens, use_cache=False)
+        with suppress(Exception):  # Only the first call matters.
+            self._run(answer)
         return any(answers)
-
-
-@contextmanager
-def _answering(model: nn.Module, blocks: str, answer: Any) -> Iterator[None]:
-    """For a while, makes `answer` the `forward` of all blocks."""
-    usual = {stub: stub.forward for stub in model.get_submodule(blocks).children()}
-    for stub in usual:
-        stub.forward = answer
-    try:
-        yield
-    finally:
-        for stub, forward in usual.items():
-            stub.forward = forward
 
 
 def _trial_tokens(config: Any) -> tuple[Tensor, int]:

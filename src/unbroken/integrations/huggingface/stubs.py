@@ -1,9 +1,11 @@
-"""Runs one layer's part of a transformers model's own `forward`, without the other layers' weights.
+"""Answers for the other layers while a transformers model's own `forward` runs for one: see cutting/shell.py.
 
 A shell is a copy of the model whose blocks are stubs, and whose other weights take no memory and hold NaN, unless the
 layer owns them. To get the arguments of block k, the shell runs `forward` from the start: the model makes its own masks
 and positions, the stub of block k - 1 returns what that block really computed, and the stub of block k ends the call.
 So a result that needs anything else from another layer is NaN. outline.py looks for that before training.
+
+It needs no log, unlike a job's `model`. So the layers exist before any batch, and mostly pass on only hidden states.
 """
 
 import copy
@@ -18,6 +20,7 @@ import torch
 from torch import Tensor, nn
 from transformers import PreTrainedModel
 
+from unbroken.cutting.shell import Reached, ancestors, place, run_forward, stand_in
 from unbroken.errors import Refused
 from unbroken.integrations.huggingface.transformers_private import collected_router_logits, initializer
 
@@ -53,10 +56,6 @@ class Arguments(dict[Key, Any]):
         return block(*positional, **{key: value for key, value in self.items() if isinstance(key, str)})
 
 
-class _Reached(BaseException):
-    """Ends the model's `forward` at a block."""
-
-
 @dataclass
 class _Call:
     stop: int
@@ -76,10 +75,9 @@ class Shell:
         self.model, self._width = model, width
         self._call: _Call | None = None
         stubs = model.get_submodule(blocks)
-        self._block_count = len(stubs)
         for index, block in enumerate(stubs):
             stubs[index] = _stub(block)
-            stubs[index].forward = partial(self._answer, index)
+        self.stubs = {str(index): stub for index, stub in enumerate(stubs)}
         model.eval()
         self._ancestors = list(ancestors(model, blocks).values())
         for path in parts(model, blocks):
@@ -102,7 +100,7 @@ class Shell:
         self, block: int, inputs: Mapping[str, Any], previous: Sequence[Tensor | None] = ()
     ) -> list[Arguments]:
         """Those of the blocks before too. They are right as far as they do not depend on a block's output."""
-        with suppress(_Reached):
+        with suppress(Reached):
             self._run(call := _Call(block, previous, None), inputs)
         return call.arguments
 
@@ -110,28 +108,28 @@ class Shell:
         self, inputs: Mapping[str, Any], previous: Sequence[Tensor | None], router_logits: Tensor | None = None
     ) -> Any:
         """The model's outputs, given those of its last block and the stacked logits of all its routers."""
-        return self._run(_Call(self._block_count, previous, router_logits), inputs)
+        return self._run(_Call(len(self.stubs), previous, router_logits), inputs)
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def _run(self, call: _Call, inputs: Mapping[str, Any]) -> Any:
         self._call = call
         try:
             with _without_idle_window(self.model.config, inputs):
-                outputs = self.model(**inputs, use_cache=False)
+                outputs = run_forward(self.model, self.stubs, self._answer, (), {**inputs, "use_cache": False})
         finally:
             self._call = None
-        if len(call.arguments) != self._block_count:
+        if len(call.arguments) != len(self.stubs):
             raise cannot_split(self.model, f"it does not call its block {len(call.arguments)}")
         return outputs
 
-    def _answer(self, block: int, /, *positional: Any, **named: Any) -> Any:
-        call, arguments = self._call, Arguments.of(positional, named)
+    def _answer(self, number: str, positional: Sequence[Any], named: Mapping[str, Any]) -> Any:
+        block, call, arguments = int(number), self._call, Arguments.of(positional, named)
         assert call is not None
         if block != len(call.arguments):
             raise cannot_split(self.model, "it does not call each of its blocks once, in order")
         call.arguments.append(arguments)
         if block == call.stop:
-            raise _Reached
+            raise Reached
         outputs = call.previous if call.previous and block == call.stop - 1 else (arguments.hidden,)
         if block == call.stop - 1 and call.router_logits is not None:
             collected_router_logits().extend(call.router_logits.unbind())
@@ -165,8 +163,7 @@ def _project(linear: nn.Linear, x: Tensor, *_: Any, **__: Any) -> Tensor:
 
 
 def _absent(weight: Tensor) -> Tensor:
-    """A tensor of the weight's shape whose elements are all the same NaN in memory."""
-    tensor = torch.full((), math.nan if weight.is_floating_point() else 0, dtype=weight.dtype).expand(weight.shape)
+    tensor = stand_in(weight.shape, weight.dtype)
     return nn.Parameter(tensor, requires_grad=False) if isinstance(weight, nn.Parameter) else tensor
 
 
@@ -205,13 +202,6 @@ def _stub(block: nn.Module) -> nn.Module:
     return stub
 
 
-def ancestors(model: nn.Module, path: str) -> dict[str, nn.Module]:
-    """The modules that contain the one at `path`, by their paths, from the outermost."""
-    names = path.split(".")
-    paths = (".".join(names[:depth]) for depth in range(len(names)))
-    return {above: model.get_submodule(above) for above in paths}
-
-
 def parts(model: nn.Module, blocks: str) -> dict[str, nn.Module | Tensor]:
     """By path, all that a model has beside its blocks: the largest modules that hold no block, and loose weights."""
     found: dict[str, nn.Module | Tensor] = {}
@@ -227,12 +217,6 @@ def parts(model: nn.Module, blocks: str) -> dict[str, nn.Module | Tensor]:
 
     visit(model, "")
     return found
-
-
-def place(model: nn.Module, path: str) -> tuple[nn.Module, str]:
-    """The module and the name of the attribute that `path` leads to."""
-    parent, _, name = path.rpartition(".")
-    return model.get_submodule(parent), name
 
 
 def make_constants(model: Any, blocks: str) -> None:

@@ -1,0 +1,250 @@
+"""Sees each call in a model's `forward` that depends on the batch, on a parameter or on chance.
+
+A call is an operation of PyTorch, an `autograd.Function`, or the call of a module that has parameters. All else, such
+as the making of a causal mask, needs nothing from another layer, so every layer computes it for itself.
+"""
+
+import itertools
+import json
+from collections import Counter
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from contextlib import AbstractContextManager, contextmanager, nullcontext
+from dataclasses import dataclass, field
+from functools import cache
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+from torch.overrides import TorchFunctionMode
+
+from unbroken.cutting.hollow import places_of_tensors
+from unbroken.cutting.shell import Place, place, run_forward
+from unbroken.cutting.values import Values, tensors_in
+from unbroken.numerics.after_step import has_after_step
+from unbroken.torch_private import (
+    base_of,
+    replacing_checkpoints,
+    version_of,
+    without_top_mode,
+    wrapping_autograd_functions,
+)
+
+_OF_THE_FORM = {"shape", "size", "dim", "ndim", "ndimension", "numel", "nelement", "__len__", "__hash__", "dtype"}
+_OF_THE_FORM |= {"device", "layout", "is_cpu", "is_cuda", "is_meta", "is_mps", "is_nested", "is_sparse", "itemsize"}
+_OF_THE_FORM |= {"is_floating_point", "is_complex", "element_size", "result_type", "get_device"}
+"""A stand-in answers these as the real tensor would."""
+_LIKE_THE_SECOND = {"to", "type_as", "expand_as", "view_as", "reshape_as"}
+_UNSET = {"empty", "empty_like", "new_empty"}
+
+
+class Anatomy:
+    """Says what belongs to what in a model."""
+
+    def __init__(self, model: nn.Module, blocks: Sequence[str]) -> None:
+        self.model = model
+        self.tensors: dict[str, Tensor] = {}
+        """The parameters, buffers and constant tensors, each by its first path."""
+        self.paths: dict[int, str] = {}
+        """By `id`."""
+        self.places: dict[str, list[Place]] = {}
+        for path, at, tensor in places_of_tensors(model):
+            first = self.paths.setdefault(id(tensor), path)
+            self.tensors[first] = tensor
+            self.places.setdefault(first, []).append(at)
+        self.parameters = {path for path, tensor in self.tensors.items() if isinstance(tensor, nn.Parameter)}
+        self.written = {
+            self.paths[id(buffer)]
+            for module in model.modules()
+            if has_after_step(module)
+            for buffer in module.buffers()
+        }
+        """The buffers that an `after_step` may write."""
+        self.parameters |= self.written
+        members = [
+            (id(member), path)
+            for path in blocks
+            for member in (*model.get_submodule(path).modules(), *model.get_submodule(path).parameters())
+        ]
+        uses = Counter(member for member, _ in members)
+        self.block_of = {member: path for member, path in members if uses[member] == 1}
+        """By the `id` of each module and parameter that only one block has."""
+
+    def tensors_of(self, module: nn.Module) -> frozenset[str]:
+        return frozenset(self.paths[id(one)] for *_, one in places_of_tensors(module) if id(one) in self.paths)
+
+    def replace(self, path: str, tensor: Tensor) -> None:
+        del self.paths[id(old := self.tensors[path])]
+        self.tensors[path], self.paths[id(tensor)] = tensor, path
+        if id(old) in self.block_of:
+            self.block_of[id(tensor)] = self.block_of.pop(id(old))
+        for module, name in self.places[path]:
+            setattr(module, name, tensor)
+
+
+@dataclass(slots=True)
+class Call:
+    name: str
+    """The operation's name, or the module's path."""
+    function: Callable[..., Any]
+    args: Sequence[Any]
+    kwargs: dict[str, Any]
+    operands: list[Tensor]
+    """The tensors among the arguments whose values it needs."""
+    is_unit: bool = False
+    is_checkpointed: bool = False
+    left: Sequence[str] = ()
+    """See `Outline.left`."""
+    containers: list[tuple[Any, list[int]]] = field(default_factory=list)
+    versions: list[int] = field(default_factory=list)
+
+    def begin(self) -> None:
+        """Notes what it could change in place."""
+        self.versions = list(map(version_of, self.operands))
+        self.containers = [(one, _contents(one)) for one in self.mutable_arguments()]
+
+    def mutable_arguments(self) -> list[Any]:
+        return [one for one in (*self.args, *self.kwargs.values()) if isinstance(one, list | dict) and self.is_unit]
+
+    def entry(self, result: Any, key: str, values: Values, model: nn.Module) -> str:
+        """The call's entry in the log: its result, and all else that it has changed. Its new values get names."""
+        names, changed = names_for(key), []
+        for number, (operand, version) in enumerate(zip(self.operands, self.versions, strict=True)):
+            if version_of(operand) != version and values.name_of(operand) is None:
+                values.add(next(names), whole_of(operand))
+                changed.append(number)
+        form = values.describe(result, names, self.operands)
+        containers = [
+            [number, values.describe(container, names, self.operands)]
+            for number, (container, before) in enumerate(self.containers)
+            if _contents(container) != before
+        ]
+        left = [
+            values.describe(getattr(*place(model, path), None), names_for(f"{key}/{path}"), self.operands)
+            for path in self.left
+        ]
+        return json.dumps([self.name, changed, form, containers, left])
+
+
+def names_for(key: str) -> Iterator[str]:
+    return (f"{key}/{number}" for number in itertools.count())
+
+
+def whole_of(tensor: Tensor) -> Tensor:
+    base = base_of(tensor)
+    return tensor if base is None else base
+
+
+def _contents(container: Any) -> list[int]:
+    return list(map(id, container.values() if isinstance(container, dict) else container))
+
+
+class Observer(TorchFunctionMode):
+    """One run of `forward`. A subclass says what becomes of each call."""
+
+    sees_into_units = False
+
+    def __init__(self, anatomy: Anatomy, units: Mapping[str, nn.Module], left: Mapping[str, Sequence[str]]) -> None:
+        super().__init__()
+        self.anatomy, self.values = anatomy, Values(anatomy.tensors, anatomy.paths)
+        self._units, self._left = units, left
+        self._is_in_a_call, self._checkpoints = False, 0
+
+    def on_call(self, call: Call) -> Any:
+        raise NotImplementedError
+
+    def on_constant(self, operands: Sequence[Tensor]) -> None:
+        """Before an operation that is no call."""
+
+    def keeps_checkpoints(self) -> bool:
+        return self._is_in_a_call
+
+    def block_of(self, call: Call) -> str | None:
+        used = [call.function] if call.is_unit else call.operands
+        return next(filter(None, map(self.anatomy.block_of.get, map(id, used))), None)
+
+    def paths_of(self, tensors: Collection[Tensor]) -> set[str]:
+        return {self.anatomy.paths[id(one)] for one in tensors if id(one) in self.anatomy.paths}
+
+    def run_model(self, args: Sequence[Any], kwargs: Mapping[str, Any]) -> Any:
+        # A checkpoint would call other layers' modules in the backward pass, so each unit gets its own instead.
+        with replacing_checkpoints(self._for_checkpoint), wrapping_autograd_functions(self._on_function), self:
+            return run_forward(self.anatomy.model, self._units, self._on_unit, args, kwargs)
+
+    def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        kwargs, name = kwargs or {}, _name_of(func)
+        if name in _OF_THE_FORM:
+            return func(*args, **kwargs)
+        operands = tensors_in(_with_values(name, args, kwargs))
+        if self._is_in_a_call or not (_is_random(name) or any(map(self._is_variable, operands))):
+            self.on_constant(operands)
+            is_unset = name in _UNSET and not self._is_in_a_call  # It may be passed on before it is full.
+            return func(*args, **kwargs).zero_() if is_unset else func(*args, **kwargs)
+        self._is_in_a_call = True
+        try:
+            return self.on_call(Call(name, func, args, kwargs, operands))
+        finally:
+            self._is_in_a_call = False
+
+    def _on_function(self, name: str, apply: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
+        """An `autograd.Function` is one call, since it gives its results their gradient only afterwards."""
+        if self._is_in_a_call or name == "CheckpointFunction":
+            return apply(*args, **kwargs)
+        self._is_in_a_call = True
+        try:
+            with self._unseen():
+                if not any(map(self._is_variable, operands := tensors_in((args, kwargs)))):
+                    self.on_constant(operands)
+                    return apply(*args, **kwargs)
+                return self.on_call(Call(name, apply, args, kwargs, operands))
+        finally:
+            self._is_in_a_call = False
+
+    def _unseen(self) -> AbstractContextManager[object]:
+        return nullcontext() if self.sees_into_units else without_top_mode(self)
+
+    def _is_variable(self, tensor: Tensor) -> bool:
+        is_trained = self.anatomy.paths.get(id(tensor)) in self.anatomy.parameters
+        return is_trained or tensor.requires_grad or self.values.name_of(tensor) is not None
+
+    def _on_unit(self, path: str, args: Sequence[Any], kwargs: dict[str, Any]) -> Any:
+        module = self._units[path]
+        if self._is_in_a_call:
+            return module(*args, **kwargs)
+        self._is_in_a_call = True
+        try:
+            with self._unseen():
+                operands, left = tensors_in((args, kwargs)), self._left.get(path, ())
+                return self.on_call(Call(path, module, args, kwargs, operands, True, self._checkpoints > 0, left))
+        finally:
+            self._is_in_a_call = False
+
+    def _for_checkpoint(self) -> AbstractContextManager[None] | None:
+        return None if self.keeps_checkpoints() else self._in_checkpoint()
+
+    @contextmanager
+    def _in_checkpoint(self) -> Iterator[None]:
+        self._checkpoints += 1
+        try:
+            yield
+        finally:
+            self._checkpoints -= 1
+
+
+def _name_of(function: Any) -> str:
+    name = getattr(function, "__name__", "")
+    return str(function.__self__.__name__ if name == "__get__" else name)
+
+
+def _with_values(name: str, args: Sequence[Any], kwargs: Mapping[str, Any]) -> Any:
+    """The arguments, without one that only gives a shape or a type."""
+    if name in _LIKE_THE_SECOND:
+        return args[:1]
+    return (args[1:] if name.endswith("_like") or name.startswith("new_") else args), kwargs
+
+
+@cache
+def _is_random(name: str) -> bool:
+    packet: Any = getattr(torch.ops.aten, name, None) if name and not name.startswith("__") else None
+    overloads = [getattr(packet, overload) for overload in packet.overloads()] if hasattr(packet, "overloads") else []
+    is_tagged = any(torch.Tag.nondeterministic_seeded in overload.tags for overload in overloads)
+    return is_tagged or "dropout" in name or name == "gumbel_softmax"
