@@ -26,6 +26,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [unpinned.md](unpinned.md) | Data that cannot be pinned, and a start that cannot compare, are refused unless the job declares it. |
 | [one-arithmetic.md](one-arithmetic.md) | Only the newest arithmetic is kept. An older run resumes with its bits, or goes on as a fork. |
 | [own-names.md](own-names.md) | A recipe gets the names of the uncut model, and checkpoints keep theirs. |
+| [whole-modules.md](whole-modules.md) | An ordinary module is cut by replaying its own `forward` from a log, and its routers can count. |
 | [whole-sources.md](whole-sources.md) | A pretrained model gets every tensor of its source, or is refused. |
 | [huggingface.md](huggingface.md) | Each layer of a Hugging Face decoder runs its part of the model's own `forward`. |
 | [held-out-sets.md](held-out-sets.md) | Several held-out sets are one evaluation inside, and several events outside. |
@@ -210,7 +211,7 @@ The targets of 0.4, each with its figure, its bottleneck and what to try next:
 | 1.4 times `bbf2f81a` on llama-12, and 1.2 on local-12 | 1.11 to 1.20, and 1.05 to 1.10, in three pairs ([guards-off-the-critical-path.md](guards-off-the-critical-path.md)). The peers and the ideal were not run. | The state's copy before each update, which a background copy did not cure, and all that follows the last pass. | Write the copy in the same sweep as the hash. Explain why 2 of 18 runs took 80 MiB more, and 3 had a second layout. Time the start on an idle machine, since the preflight has grown. |
 | GPUs | `--device cuda` passes on the stand-in, with tensors lent from device to device, and has never run on a GPU: all requests for one failed ([cuda.md](cuda.md)). | Unknown without a GPU. | `make test-cuda` on a GPU. |
 | Real pools | Unequal memory, `--machine` and `--rack` work ([unequal-hosts.md](unequal-hosts.md)). Of 531 joins of equal memory, 2 gave up a replica and 76 were predicted over 3% slower. | One loss in a group of two can still cost a restore. | Repeat that update on another machine. Then sites and churn. |
-| The user's own module, and a live run | `save`, `stop`, `drain`, `evaluate` and several held-out sets work, on up to 12 hosts. | | `Job(model=...)`, on `numerics/own_names.py`. Buffers of `accumulate` must be exempt in `agent/init_from/buffers.py`. |
+| The user's own module, and a live run | `Job(model=...)` has the speed of a cut by hand, within the noise of 2%, and starts 5 s later for 16 blocks ([whole-modules.md](whole-modules.md)). `save`, `stop`, `drain`, `evaluate` and several held-out sets work, on up to 12 hosts. | Every host, and `plan`, runs the whole module three times in one process. `CausalLM` has its own trial and its own answers for other layers. | Share the outline through the hosts' verdict. Give `CausalLM` the log at the next revision of the arithmetic. |
 | A resume with another future | Not built for `lr_scheduler`, a `Mixture`'s weights or the evaluation. | A checkpoint holds the rate of the next step too, and the table of rates ends at the last. Stored pins of the code include all three. | Accept a stock scheduler whose settings agree up to the step after the last one trained. Pin a form of the code without these fields beside today's. |
 | Steady tests | The gate, declared times and `make quick` exist ([steady-tests.md](steady-tests.md)). The three passes in a row, one beside 16 busy processes, have not run. | The failure detector keeps the real clock. | Run `make record` on an idle machine. |
 | src/ below 74,000 lines | 75,900. | The rules for forks and passes added more than they replaced. | Delete the watchers or the ties' special cases, and have one mechanism for counts. |

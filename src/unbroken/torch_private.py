@@ -238,6 +238,10 @@ def set_data(tensor: Tensor, value: Tensor) -> None:
     torch.utils.swap_tensors(tensor, other)
 
 
+def is_compiled_module(module: nn.Module) -> bool:
+    return "_orig_mod" in module._modules or getattr(module, CALL_OVERRIDE) is not None
+
+
 def has_backward_hooks(module: nn.Module) -> bool:
     return bool(module._backward_hooks or module._backward_pre_hooks)
 

@@ -157,6 +157,7 @@ def on_meta() -> nn.Module:
         (with_a_view, "embed.weight shares memory with a tensor"),
         (on_meta, "on the meta device"),
         (lambda: nn.Embedding(modules.VOCABULARY, 4), "keeps no blocks"),
+        (lambda: torch.compile(Base()), "compile=True instead"),
         (lambda: 3, "returned int"),
     ],
 )

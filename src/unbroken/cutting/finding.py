@@ -10,6 +10,7 @@ from functools import partial
 from itertools import pairwise
 from typing import Any
 
+import torch
 from msgspec.structs import replace
 from torch import Tensor, nn
 
@@ -90,6 +91,11 @@ def with_layers(job: Job, outline: Outline | None) -> Job:
 @at_step(1)
 def find_outline(model: Model) -> Outline:
     """Takes an empty model, whose job has no layers yet."""
+    with torch.compiler.set_stance("force_eager"):  # The builder may have compiled the blocks.
+        return _find_outline(model)
+
+
+def _find_outline(model: Model) -> Outline:
     job, pieces = model.job, Pieces(model.job)
     with model.calls(f"{BUILDING} the model", "at set-up"):
         hollow = pieces.hollow()

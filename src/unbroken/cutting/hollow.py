@@ -14,7 +14,7 @@ from unbroken.device.interface import default_device
 from unbroken.errors import Refused
 from unbroken.numerics.digests import keyed
 from unbroken.numerics.overlap import overlapping_within
-from unbroken.torch_private import set_data
+from unbroken.torch_private import is_compiled_module, set_data
 
 _LOADING = ("load_state_dict", "from_pretrained")
 _SET_NO_VALUES = ("__init__", "__deepcopy__", "_apply")
@@ -71,6 +71,8 @@ class Hollow:
         model = builder()
         if not isinstance(model, nn.Module):
             raise Refused(f"The builder of `model` returned {type(model).__name__}, not an nn.Module.")
+        if is_compiled_module(model):
+            raise Refused("The builder of `model` compiles the whole model. Give the Job compile=True instead.")
         if any(map(nn.parameter.is_lazy, (*model.parameters(), *model.buffers()))):
             raise Refused(f"{type(model).__name__} has weights with no value yet. Give a lazy module its sizes.")
         is_on_meta = any(parameter.is_meta for parameter in model.parameters())

@@ -1,0 +1,66 @@
+# An ordinary module is cut by replaying its own `forward`
+
+**The problem.** A nanoGPT-like module trained only after four refusals and cutting it by hand. A forgotten tie then trained another model in silence, and the export did not load into the module.
+
+**The result.** `Job(model=...)`. Each layer runs the module's `forward` from its start. The calls of earlier layers are answered from a *log* of their results' shapes, and the run ends at the first call of a later layer.
+
+## Options for the cut
+
+| option | verdict |
+|---|---|
+| Trace with `torch.export` or FX | Not built. It fixes shapes and branches. |
+| `CausalLM`'s way: stubs for the blocks, and NaN for other weights | Not built for modules. It needs the rule "a block returns what it got", so it cannot take residual sums in the loop, blocks that are lists, stages that change the shape, or a skip from the embedding. |
+| Meta tensors for what is absent | Not built. `torch.arange(t, device=idx.device)` would be on `meta` too, and a branch on a value cannot be followed. |
+| Copy the frame's local variables into the next layer | Not built. It depends on Python's version, and fails for nested calls. |
+| **A log of every call that depends on the batch, a parameter or chance** | Chosen. A branch on a value is followed, since `item()` is in the log. Masks and rotary angles are not in it, so each layer makes its own, and a cache that fills at first use changes nothing. |
+
+A trial in the preflight runs the whole module on the first micro-batch, one block in memory at a time. It decides only who holds which weight and which tensors cross each cut. The layers must then give every call's bits again.
+A later batch that needs anything else stops the run with its line: a stand-in never reaches a real call. A log that equals the trial's is not sent, so fixed shapes pass one tensor, as a cut by hand does.
+
+`tests/jobs/modules.py` has 32 styles, and the 30 without chance follow their plain loops within 1e-5. transformers' Llama and BERT also train as `model=`.
+
+## What `CausalLM` shares
+
+Both use `cutting/shell.py`: the run of `forward`, the stand-ins, the holding of parts, and the ties. What answers the other layers' calls is not shared.
+Stored runs pin what passes between `CausalLM`'s layers, jobs put layers of their own between them, and its `layers` and `tied` must exist before any batch does. A log would break all three.
+For all 204 types, the outlines, names, ties and refusals were compared before and after the move, and for the 184 that run, every layer's outputs too.
+
+## Initial weights
+
+| option | verdict |
+|---|---|
+| Build on `meta`, then call `reset_parameters` | Not built. It misses `apply`, and code in `__init__`. `trunc_normal_` does nothing there. |
+| Build the whole model for each layer, and drop the rest | Not built. The time grows with the square of the depth, and a clone needs the block that it copies. |
+| **Real tensors with empty storages, and a tape of the operations on them** | Chosen. Ties, hooks and attributes stay, since no object is replaced. |
+
+Each random operation gets a seed of its own, so a layer's values need no other layer's draws. A builder that seeds a generator itself expects that generator's values, so for it the draws are really made, once in each process.
+Recording takes 3 ms for each block of the model, in every build of a layer. It took 20 ms with pytrees.
+
+## Speed
+
+On 32 cores, `benchmarks/whole_module.py` trained local-12's GPT both ways at once, with 12 workers each (`60dbcfad`).
+
+| the module's step over that of the cut by hand | three pairs |
+|---|---|
+| `forward(tokens)` | 0.992, 0.986, 0.975 |
+| `forward(tokens, targets)`, with its own loss | 0.999, 1.019, 0.973 |
+
+That is within the noise. In one process, the passes took 4% longer with the first shortcut, which described each result as the log does, and about 2% with the present one.
+A block whose pass is one call skips the replay while the log stays the same. The first and last layers never do, so that `forward`'s own logging runs: they pay 0.5 and 1.2 ms. So does each block if the shapes keep changing.
+
+Step 1 came after 23 to 27 s, against 10 s, since every block had its own class and so got every check. Like blocks now share their checks. `reference` then started in 14 s against 9 s, on a busy machine. The rest is the trial and the comparison.
+
+## Wrong guesses
+
+- **The trial can tell which attributes a block leaves.** An independent test had a block that sets `self.aux` only for some batches, and a hook that fills the parent's dictionary for later steps. Both losses were dropped in silence.
+  The attributes that a call may set now come from its code. Each is logged, or else has a value in other layers that stops the run if it is used.
+- **A layer meets only inputs of its own mode and step.** The checks give it others. It now replays in the log's mode, and another branch is an ordinary error of the pass.
+- **An `autograd.Function` can be seen through.** It gives its results their gradient afterwards, so it is one call.
+- **`torch.utils.checkpoint` can stay.** Its backward pass would call other layers' blocks, so each module within it gets its own instead.
+- The test of memory found that a spot checker's cache did not count frozen weights: 970 MiB at a limit of 700.
+
+## `accumulate`
+
+Each sum has a hidden parameter, and what a micro-batch adds is that parameter's gradient. So repairs, learners, checksums and rescaling needed no change. It is added in the backward pass, since a forward pass may be undone.
+A second all-reduce, or sums in the votes, would have needed each of those again. The price is float32's precision for the total, so counts are exact up to 16 million.
+Comparing versions missed an `after_step` that wrote a weight through `.data`, so its operations are watched.
