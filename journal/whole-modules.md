@@ -17,7 +17,7 @@
 A trial in the preflight runs the whole module on the first micro-batch, one block in memory at a time. It decides only who holds which weight and which tensors cross each cut. The layers must then give every call's bits again.
 A later batch that needs anything else stops the run with its line: a stand-in never reaches a real call. A log that equals the trial's is not sent, so fixed shapes pass one tensor, as a cut by hand does.
 
-`tests/jobs/modules.py` has 32 styles, and the 30 without chance follow their plain loops within 1e-5. transformers' Llama and BERT also train as `model=`.
+`tests/jobs/modules.py` has 33 styles, and the 31 without chance follow their plain loops within 1e-5. transformers' Llama and BERT also train as `model=`.
 
 ## What `CausalLM` shares
 
@@ -54,6 +54,7 @@ Step 1 came after 23 to 27 s, against 10 s, since every block had its own class 
 
 - **The trial can tell which attributes a block leaves.** An independent test had a block that sets `self.aux` only for some batches, and a hook that fills the parent's dictionary for later steps. Both losses were dropped in silence.
   The attributes that a call may set now come from its code. Each is logged, or else has a value in other layers that stops the run if it is used.
+  The same test then lost late losses in an object among the arguments, and in a global. The first is now logged, and the second stops the run. A plain number that a block writes to a global only after step 1 is still not seen.
 - **A layer meets only inputs of its own mode and step.** The checks give it others. It now replays in the log's mode, and another branch is an ordinary error of the pass.
 - **An `autograd.Function` can be seen through.** It gives its results their gradient afterwards, so it is one call.
 - **`torch.utils.checkpoint` can stay.** Its backward pass would call other layers' blocks, so each module within it gets its own instead.

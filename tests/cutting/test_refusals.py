@@ -54,24 +54,31 @@ class LeavesAGlobal(Base):
         return x / SCALES.get(id(self.blocks[0]), 1)  # LeavesAGlobal
 
 
-class SharesACache(Base):
-    class Cache:
-        def __init__(self) -> None:
-            self.states = []
+LOSSES: list[Tensor] = []
 
+
+class LeavesALoss(Base):
     class Inner(Block):
-        def forward(self, x: Tensor, cache: Any) -> Any:
-            cache.states.append(x)
-            return super().forward(sum(cache.states))
+        def forward(self, x: Tensor) -> Any:
+            if current_step() > 1:
+                LOSSES.append(x.square().mean())
+            return super().forward(x)
 
     def __init__(self) -> None:
         super().__init__(self.Inner)
 
     def body(self, x: Tensor) -> Tensor:
-        cache = self.Cache()
-        for block in self.blocks:
-            x = block(x, cache)  # SharesACache
-        return x
+        LOSSES.clear()
+        return super().body(x) + sum(LOSSES)
+
+
+class HooksForAWhile(Base):
+    def body(self, x: Tensor) -> Tensor:
+        found: list[Tensor] = []
+        if current_step() == 1:
+            return super().body(x)
+        with self.blocks[0].register_forward_hook(lambda _, __, output: found.append(output)):
+            return super().body(x) + sum(found)
 
 
 class Differentiates(Base):
@@ -100,7 +107,6 @@ class OtherObject(Base):
         (LayerDrop, "generator of Python"),
         (ThroughNumPy, "type ndarray"),
         (LeavesAGlobal, "computes something else"),
-        (SharesACache, "computes something else"),
         (Differentiates, "gradient through several blocks"),
         (OtherObject, "left in another object"),
     ],
@@ -108,6 +114,13 @@ class OtherObject(Base):
 def test_a_forward_that_cannot_be_cut(model: type[nn.Module], reason: str) -> None:
     with pytest.raises(Refused, match=rf"(?s){model.__name__} cannot be cut.*{reason}.*line \d+.*# {model.__name__}"):
         cut(job_with(model))
+
+
+@pytest.mark.parametrize("model", [LeavesALoss, HooksForAWhile])
+def test_a_later_loss_that_no_other_layer_would_get_stops_the_run(model: type[nn.Module]) -> None:
+    job = cut(job_with(model))
+    with pytest.raises(Refused, match=r"blocks\.0 leaves a tensor with a gradient"):
+        inprocess.train(job)
 
 
 def test_a_later_branch_that_reads_an_attribute_stops_the_run() -> None:

@@ -4,6 +4,7 @@ import math
 from collections import OrderedDict
 from dataclasses import dataclass
 from functools import partial
+from types import SimpleNamespace
 from typing import NamedTuple
 
 import torch
@@ -418,6 +419,31 @@ class LateLosses(Base):
         return Output(logits, sum(losses) + sum(one.abs().mean() for one in self.outputs if current_step() > 2))
 
 
+class Context(Base):
+    """Its blocks share an object, and give a loss in it, in a dictionary and in their results, but not at first."""
+
+    class Inner(Block):
+        def __init__(self):
+            super().__init__()
+            self.losses = {"size": 0.0}
+
+        def forward(self, x, context):
+            context.states.append(x)
+            if current_step() > 1:
+                context.total, self.losses["size"] = context.total + x.square().mean(), x.abs().mean()
+            return super().forward(sum(context.states) / 2), x.std() if current_step() > 2 else None
+
+    def __init__(self):
+        super().__init__(self.Inner)
+
+    def forward(self, tokens):
+        x, context, losses = self.embed(tokens), SimpleNamespace(states=[], total=0.0), []
+        for block in self.blocks:
+            x, loss = block(x, context)
+            losses += [] if loss is None else [loss]
+        return Output(self.head(x), context.total + sum(losses) + sum(one.losses["size"] for one in self.blocks))
+
+
 class Round(torch.autograd.Function):
     forward = staticmethod(lambda context, x: (4 * x).round() / 4)
     backward = staticmethod(lambda context, gradient: gradient / 2)
@@ -581,6 +607,7 @@ MODELS = {
     **{f"checkpointed {way}": partial(Checkpointed, way) for way in ("each", "reentrant", "sequential", "all")},
     "balanced": partial(Base, BiasedExperts),
     "late losses": LateLosses,
+    "context": Context,
     "quantized": Quantized,
     "switched": Switched,
     "looped": Looped,

@@ -3,25 +3,32 @@
 Each such attribute is either `left`, if the model's `forward` reads it, and then goes into the log. Or it is `hidden`:
 in other layers it has a value that stops the run if a later batch does use it. Which attributes a call may set is read
 from the module's code, since it may set them only for some batches.
+
+Arguments that a call changes are logged too. A tensor with a gradient that it leaves anywhere else stops the run.
 """
 
 import dis
 import inspect
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from functools import cache
-from types import CodeType
+from itertools import islice
+from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
-from torch import nn
+from torch import Tensor, nn
 
 from unbroken.cutting.shell import Place
+from unbroken.numerics.state import SCALARS
 from unbroken.numerics.update.code_names import names_in
+from unbroken.numerics.update.contents import attributes_of
 from unbroken.numerics.update.libraries import package_of
 from unbroken.torch_private import CALL_OVERRIDE, forward_hooks
 
 _ABSENT = object()
 _INTERNAL = frozenset([*vars(nn.Module()), CALL_OVERRIDE])
+_CHANGING_METHODS = ("append", "extend", "insert", "update", "setdefault")
+_MOST_ITEMS = 1000
 _OPERATORS = ("add", "sub", "mul", "truediv", "floordiv", "mod", "pow", "matmul", "and", "or")
 _USES = (
     *(f"{side}{operator}" for operator in _OPERATORS for side in ("", "r")),
@@ -31,13 +38,13 @@ _USES = (
 
 
 def assignable(unit: nn.Module, path: str, outer: Mapping[str, nn.Module]) -> set[str]:
-    """The paths of the attributes that the unit's code sets, and of the empty containers that it names.
+    """The paths of the attributes that the unit's code sets, and of the containers that it may fill.
 
     Its hooks may also reach the `outer` modules, which contain the blocks.
     """
     modules = dict(unit.named_modules(prefix=path))
-    hooks = [code for module in modules.values() for hook in forward_hooks(module) for code in _code_of(hook)]
-    own = {path: _code_of_a_pass(type(module)) for path, module in modules.items()}  # type: ignore[arg-type]
+    hooks = [hook.__code__ for module in modules.values() for hook in _functions(forward_hooks(module))]
+    own = {path: [one.__code__ for one in _functions_of_a_pass(type(module))] for path, module in modules.items()}
     found = {f"{prefix}.{name}" for prefix, codes in own.items() for code in codes for name in _stored(code)}
     found |= _changed_by([*hooks, *(code for codes in own.values() for code in codes)], modules)
     found |= _changed_by(hooks, outer)
@@ -47,13 +54,73 @@ def assignable(unit: nn.Module, path: str, outer: Mapping[str, nn.Module]) -> se
 def _changed_by(codes: list[CodeType], modules: Mapping[str, nn.Module]) -> set[str]:
     stored = {name for code in codes for name in _stored(code)}
     named = {name for code in codes for name in names_in(code).attributes}
+    near_a_change = {name for code in filter(_changes_a_container, codes) for name in names_in(code).attributes}
+
+    def may_change(name: str, value: Any) -> bool:
+        if type(value) in (list, dict):
+            return name in stored or name in near_a_change or not value
+        return name in stored or (_is_plain_object(value) and not stored.isdisjoint(vars(value)))
+
     return {
         f"{prefix}.{name}".removeprefix(".")
         for prefix, module in modules.items()
         for name in named
         if (value := vars(module).get(name, vars(type(module)).get(name, _ABSENT))) is not _ABSENT
-        if name in stored or (type(value) in (list, dict) and not value)
+        if may_change(name, value)
     }
+
+
+@cache
+def _changes_a_container(code: CodeType) -> bool:
+    has_store = any(one.opname == "STORE_SUBSCR" for one in dis.get_instructions(code))
+    return has_store or not names_in(code).attributes.isdisjoint(_CHANGING_METHODS)
+
+
+def shared_objects(unit: nn.Module, outer: Iterable[nn.Module]) -> list[Any]:
+    """The globals, and the objects in attributes, that both the unit's code and that of the `outer` modules reach."""
+
+    def reached(modules: Iterable[nn.Module]) -> dict[int, Any]:
+        found: list[Any] = []
+        for module in modules:
+            found += filter(_is_plain_object, vars(module).values())
+            for function in _functions_of_a_pass(type(module)):  # type: ignore[arg-type]
+                found += map(function.__globals__.get, names_in(function.__code__).globals)
+        return {id(one): one for one in found if containers_in(one)}
+
+    of_outer = reached(outer)
+    return [one for key, one in reached(unit.modules()).items() if key in of_outer] if of_outer else []
+
+
+def closures_of(hooks: Iterable[Any]) -> list[Any]:
+    return [
+        attributes_of(cell).get("cell_contents") for hook in hooks for cell in getattr(hook, "__closure__", None) or ()
+    ]
+
+
+def containers_in(value: Any, depth: int = 4) -> list[Any]:
+    """The lists and dictionaries within a value, and those of its objects' attributes."""
+    if depth == 0 or not (isinstance(value, tuple | list | dict) or _is_plain_object(value)):
+        return []
+    own = value if isinstance(value, tuple | list | dict) else vars(value)
+    items = islice(own.values() if isinstance(own, dict) else own, _MOST_ITEMS)
+    inner = [found for item in items if type(item) not in SCALARS for found in containers_in(item, depth - 1)]
+    return inner if isinstance(own, tuple) else [own, *inner]
+
+
+def gradients_in(values: Sequence[Any]) -> dict[int, Tensor]:
+    """By `id`, the computed tensors with a gradient that these values hold."""
+    items = (item for container in containers_in(tuple(values)) for item in _items_of(container))
+    return {id(item): item for item in items if type(item) is Tensor and item.grad_fn}
+
+
+def _is_plain_object(value: Any) -> bool:
+    kind = type(value)
+    return (
+        kind is not Unknown
+        and not issubclass(kind, Tensor | ModuleType)
+        and not callable(value)
+        and hasattr(value, "__dict__")
+    )
 
 
 def _is_plain_attribute(modules: Mapping[str, nn.Module], path: str) -> bool:
@@ -64,19 +131,19 @@ def _is_plain_attribute(modules: Mapping[str, nn.Module], path: str) -> bool:
 
 
 @cache
-def _code_of_a_pass(kind: type) -> list[CodeType]:
+def _functions_of_a_pass(kind: type) -> list[FunctionType]:
     """`forward`, and the methods that it leads to. PyTorch's own modules leave nothing that a model would read."""
-    found, names = list[CodeType](), ["forward", "__call__"]
+    found, names = list[FunctionType](), ["forward", "__call__"]
     for name in names:
-        for code in (code for base in kind.__mro__ for code in _code_of(vars(base).get(name))):
-            found.append(code)
-            names += sorted(names_in(code).attributes.difference(names, ["__init__"]))
+        for function in _functions(vars(base).get(name) for base in kind.__mro__):
+            found.append(function)
+            names += sorted(names_in(function.__code__).attributes.difference(names, ["__init__"]))
     return found
 
 
-def _code_of(function: Any) -> list[CodeType]:
-    function = inspect.unwrap(getattr(function, "func", getattr(function, "__func__", function)))
-    return [function.__code__] if inspect.isfunction(function) and package_of(function).split(".")[0] != "torch" else []
+def _functions(values: Iterable[Any]) -> list[FunctionType]:
+    found = (inspect.unwrap(getattr(value, "func", getattr(value, "__func__", value))) for value in values)
+    return [one for one in found if isinstance(one, FunctionType) and package_of(one).split(".")[0] != "torch"]
 
 
 @cache

@@ -17,6 +17,7 @@ import torch
 from torch import Tensor, nn
 from torch.overrides import TorchFunctionMode
 
+from unbroken.cutting.attributes import containers_in
 from unbroken.cutting.hollow import places_of_tensors
 from unbroken.cutting.shell import Place, place, run_forward
 from unbroken.cutting.values import Values, tensors_in
@@ -103,14 +104,14 @@ class Call:
         self.containers = [(one, _contents(one)) for one in self.mutable_arguments()]
 
     def mutable_arguments(self) -> list[Any]:
-        return [one for one in (*self.args, *self.kwargs.values()) if isinstance(one, list | dict) and self.is_unit]
+        return containers_in((*self.args, *self.kwargs.values())) if self.is_unit else []
 
     def entry(self, result: Any, key: str, values: Values, model: nn.Module) -> str:
         """The call's entry in the log: its result, and all else that it has changed. Its new values get names."""
-        names, changed = names_for(key), []
+        names, changed = names_for(key), list[int]()
         for number, (operand, version) in enumerate(zip(self.operands, self.versions, strict=True)):
             if version_of(operand) != version and values.name_of(operand) is None:
-                values.add(next(names), whole_of(operand))
+                values.add(f"{key}/argument {number}", whole_of(operand))
                 changed.append(number)
         form = values.describe(result, names, self.operands)
         containers = [

@@ -32,6 +32,8 @@ class Outline(msgspec.Struct, frozen=True):
     """By unit: the attributes that it sets and that the model then reads, such as an auxiliary loss."""
     hidden: dict[str, tuple[str, ...]] = {}
     """By unit: the others that it may set. See attributes.py."""
+    seen: frozenset[str] = frozenset()
+    """The names of all values in the trials. Any other that looks like a loss is passed on to the end."""
     tied: tuple[tuple[tuple[int, str], ...], ...] = ()
     usual_log: tuple[str, ...] = ()
     """The log of the first micro-batch. A layer sends no log that is the same."""

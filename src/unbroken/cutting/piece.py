@@ -11,11 +11,11 @@ import torch
 from torch import Tensor, nn
 from torch.utils.checkpoint import checkpoint
 
-from unbroken.cutting.attributes import changed, snapshot
+from unbroken.cutting.attributes import changed, closures_of, gradients_in, shared_objects, snapshot
 from unbroken.cutting.calls import Anatomy, Call
 from unbroken.cutting.outline import Outline
 from unbroken.cutting.replay import MODES, Make, Passed, Replay
-from unbroken.cutting.shell import ancestors, hold
+from unbroken.cutting.shell import ancestors, cannot_cut, hold, line_in
 from unbroken.cutting.shortcut import Shortcut, has_log
 from unbroken.cutting.values import Values
 from unbroken.device.interface import default_device
@@ -24,6 +24,7 @@ from unbroken.numerics.outputs import checked_outputs
 from unbroken.numerics.own_names import AROUND, OWN_NAMES, OwnNames, first_uses
 from unbroken.numerics.state import read_json, write_json
 from unbroken.step_number import times_asked
+from unbroken.torch_private import forward_hooks
 
 
 def model_arguments(model: nn.Module, inputs: Sequence[Any]) -> tuple[Sequence[Any], dict[str, Any]]:
@@ -90,6 +91,13 @@ class Piece(nn.Module):
         within = {inner for block in outline.blocks for inner in model.get_submodule(block).modules()}
         plain = {path: one for path, one in model.named_modules() if one not in within and not list(one.parameters())}
         vars(self)[AROUND] = outer | plain
+        own = set(self.modules()) if index < len(outline.layers) - 1 else set()
+        self._shared = {
+            path: (shared_objects(unit, outer.values()), forward_hooks(unit))
+            for path, unit in self._units.items()
+            if unit in own
+        }
+        """By unit: what it shares with `forward`, and the hooks that it was built with."""
         self.train()
 
     def train(self, mode: bool = True) -> "Piece":
@@ -104,11 +112,12 @@ class Piece(nn.Module):
         state = self.training, torch.is_grad_enabled(), torch.is_autocast_enabled(self._device_type)
         if (known := self.shortcut) is None or not known.applies(inputs, state):
             return self._replay_and_learn(inputs, state)
-        result = self._make(known.call, known.key, *known.arguments_for(inputs))
+        make = self._make_watched if self._shared[known.call.name][0] else self._make
+        result = make(known.call, known.key, *known.arguments_for(inputs))
         if (outputs := known.outputs_for(inputs, result)) is not None:
             return outputs
         results = [result]
-        return self._run(inputs, lambda *call: results.pop() if results else self._make(*call))[0]
+        return self._run(inputs, lambda *call: results.pop() if results else self._make_watched(*call))[0]
 
     def _replay_and_learn(self, inputs: Sequence[Any], state: tuple[bool, bool, bool]) -> Any:
         self.shortcut, asked, made = None, times_asked(), list[tuple[Call, str, Any]]()
@@ -118,7 +127,7 @@ class Piece(nn.Module):
             nonlocal asked
             states.add((self.training, torch.is_grad_enabled(), torch.is_autocast_enabled(self._device_type)))
             before = times_asked()
-            made.append((call, key, self._make(call, key, *arguments)))
+            made.append((call, key, self._make_watched(call, key, *arguments)))
             asked += times_asked() - before  # Only `forward` itself must not depend on the step.
             settings.append(_settings_of(call) if self._may_skip_replay and len(made) == 1 else {})
             return made[-1][2]
@@ -158,6 +167,20 @@ class Piece(nn.Module):
         if self._around_call:
             return self._around_call(key, partial(function, *args, **kwargs))
         return function(*args, **kwargs)
+
+    def _make_watched(self, call: Call, key: str, args: Sequence[Any], kwargs: Mapping[str, Any]) -> Any:
+        """Only this process would have a loss that a module leaves in a global, or that a passing hook takes."""
+        shared = []
+        if call.is_unit and call.name in self._shared:
+            objects, usual = self._shared[call.name]
+            shared = objects + closures_of(one for one in forward_hooks(self._units[call.name]) if one not in usual)
+        if not shared:
+            return self._make(call, key, args, kwargs)
+        before, result = gradients_in(shared), self._make(call, key, args, kwargs)
+        if gradients_in(shared).keys() - before.keys():
+            reason = f"{call.name} leaves a tensor with a gradient in a global, a shared object or a hook's variable"
+            raise cannot_cut(self._anatomy.model, f"{reason}. Return it, or keep it in an attribute", line_in())
+        return result
 
     @contextmanager
     def _in_mode(self, mode: bool, has_gradients: bool) -> Iterator[None]:

@@ -111,7 +111,9 @@ class Replay(Observer):
             self._needed = needed
         layer, values = self._outline.layers[self._index], self.values
         wanted = layer.passes_on if self.anatomy.model.training else layer.passes_on_in_eval
-        names = wanted.union(map(values.name_of, self._needed), self._kept) - values.absent
+        new = values.by_name.keys() - self._outline.seen
+        losses = (name for name in new if values.by_name[name].requires_grad and values.by_name[name].numel() == 1)
+        names = wanted.union(map(values.name_of, self._needed), self._kept, losses) - values.absent
         return Passed(tuple(self._log), {name: tensor for name, tensor in values.by_name.items() if name in names})
 
     def on_call(self, call: Call) -> Any:
@@ -153,11 +155,12 @@ class Replay(Observer):
         if name != call.name or self._layer >= self._index:
             raise self._takes_another_way()
         names, source = names_for(key), f"{name} gives"
-        for number, changed_name in zip(changed, names, strict=False):
-            self._take_change(whole_of(call.operands[number]), changed_name)
+        for number in changed:
+            self._take_change(whole_of(call.operands[number]), f"{key}/argument {number}")
         result = self._mimic(form, names, call.operands, source)
+        arguments = call.mutable_arguments() if containers else []
         for number, contents in containers:
-            _refill(call.mutable_arguments()[number], self._mimic(contents, names, call.operands, source))
+            _refill(arguments[number], self._mimic(contents, names, call.operands, source))
         for path, value in zip(call.left, left, strict=True):
             self._leave(path, value, names_for(f"{key}/{path}"), call.operands)
         self._keep_left(call)

@@ -108,7 +108,7 @@ def cannot_cut(model: nn.Module, reason: str, line: str = "") -> Refused:
 def line_in(frames: Iterable[traceback.FrameSummary] | None = None) -> str:
     """The innermost line of the model's own code, by default among those that are running."""
     stack = list(traceback.extract_stack() if frames is None else frames)
-    start = max((place for place, frame in enumerate(stack) if frame.name == run_forward.__name__), default=0)
+    start = max((place for place, frame in enumerate(stack) if frame.name == run_forward.__name__), default=len(stack))
     own = [frame for frame in stack[start:] if not frame.filename.startswith(_LIBRARIES)]
     own = own or [frame for frame in stack[start:] if frame.name == "forward"]
     return f"{own[-1].filename}, line {own[-1].lineno}:\n    {own[-1].line}" if own else ""

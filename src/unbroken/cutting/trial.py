@@ -258,17 +258,22 @@ class Trial(Observer):
             read = {path for path in paths if self._was_read(path) or (unit, path) in used}
             left[unit] = tuple(path for path in paths if path in read or path in outline.left.get(unit, ()))
             hidden[unit] = tuple(path for path in paths if path not in left[unit])
+
+        def maker_and_name(in_trial: str) -> tuple[int, str]:
+            number, _, rest = in_trial.partition("/")
+            maker, key = (0, INPUT) if number == INPUT else keys[int(number)]
+            return maker, f"{key}/{rest}"
+
         for (user, _), seen in zip(keys, self.calls, strict=True):
-            for name in seen.values:
-                number, _, rest = name.partition("/")
-                maker, key = (0, INPUT) if number == INPUT else keys[int(number)]
+            for maker, name in map(maker_and_name, seen.values):
                 for layer in range(maker, user):
-                    crossing[layer].add(f"{key}/{rest}")
+                    crossing[layer].add(name)
+        known = outline.seen.union(maker_and_name(name)[1] for name in self.values.by_name)
         layers = (
             msgspec.structs.replace(one, **{field: frozenset(names)})
             for one, names in zip(outline.layers, crossing, strict=True)
         )
-        return msgspec.structs.replace(outline, layers=tuple(layers), left=left, hidden=hidden)
+        return msgspec.structs.replace(outline, layers=tuple(layers), left=left, hidden=hidden, seen=known)
 
     def _was_read(self, path: str) -> bool:
         module, name = place(self.anatomy.model, path)
