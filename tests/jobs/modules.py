@@ -429,8 +429,8 @@ class Context(Base):
 
         def forward(self, x, context):
             context.states.append(x)
-            if current_step() > 1:
-                context.total, self.losses["size"] = context.total + x.square().mean(), x.abs().mean()
+            self.losses["size"] = x.abs().mean() if current_step() > 1 else 0.0
+            context.total = context.total + (x.square().mean() if current_step() > 1 else 0.0)
             return super().forward(sum(context.states) / 2), x.std() if current_step() > 2 else None
 
     def __init__(self):

@@ -9,11 +9,12 @@ Arguments that a call changes are logged too. A tensor with a gradient that it l
 
 import dis
 import inspect
+from argparse import Namespace
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from functools import cache
 from itertools import islice
-from types import CodeType, FunctionType, ModuleType
+from types import CodeType, FunctionType, SimpleNamespace
 from typing import Any
 
 from torch import Tensor, nn
@@ -22,7 +23,7 @@ from unbroken.cutting.shell import Place
 from unbroken.numerics.state import SCALARS
 from unbroken.numerics.update.code_names import names_in
 from unbroken.numerics.update.contents import attributes_of
-from unbroken.numerics.update.libraries import package_of
+from unbroken.numerics.update.libraries import is_standard, package_of
 from unbroken.torch_private import CALL_OVERRIDE, forward_hooks
 
 _ABSENT = object()
@@ -114,13 +115,14 @@ def gradients_in(values: Sequence[Any]) -> dict[int, Tensor]:
 
 
 def _is_plain_object(value: Any) -> bool:
-    kind = type(value)
-    return (
-        kind is not Unknown
-        and not issubclass(kind, Tensor | ModuleType)
-        and not callable(value)
-        and hasattr(value, "__dict__")
-    )
+    return _holds_plain_data(type(value)) and not callable(value) and hasattr(value, "__dict__")  # type: ignore[arg-type]
+
+
+@cache
+def _holds_plain_data(kind: type) -> bool:
+    """Not a tensor, and nothing like a logger."""
+    is_other = kind is Unknown or issubclass(kind, Tensor) or is_standard(package_of(kind))
+    return kind in (SimpleNamespace, Namespace) or not is_other
 
 
 def _is_plain_attribute(modules: Mapping[str, nn.Module], path: str) -> bool:
