@@ -22,7 +22,7 @@ from torch import Tensor, nn
 from unbroken.cutting.shell import Place
 from unbroken.numerics.state import SCALARS
 from unbroken.numerics.update.code_names import names_in
-from unbroken.numerics.update.contents import attributes_of
+from unbroken.numerics.update.contents import attributes_of, by_class
 from unbroken.numerics.update.libraries import is_standard, package_of
 from unbroken.torch_private import CALL_OVERRIDE, forward_hooks
 
@@ -84,7 +84,7 @@ def shared_objects(unit: nn.Module, outer: Iterable[nn.Module]) -> list[Any]:
         found: list[Any] = []
         for module in modules:
             found += filter(_is_plain_object, vars(module).values())
-            for function in _functions_of_a_pass(type(module)):  # type: ignore[arg-type]
+            for function in _functions_of_a_pass(type(module)):
                 found += map(function.__globals__.get, names_in(function.__code__).globals)
         return {id(one): one for one in found if containers_in(one)}
 
@@ -115,10 +115,10 @@ def gradients_in(values: Sequence[Any]) -> dict[int, Tensor]:
 
 
 def _is_plain_object(value: Any) -> bool:
-    return _holds_plain_data(type(value)) and not callable(value) and hasattr(value, "__dict__")  # type: ignore[arg-type]
+    return _holds_plain_data(type(value)) and not callable(value) and hasattr(value, "__dict__")
 
 
-@cache
+@by_class
 def _holds_plain_data(kind: type) -> bool:
     """Not a tensor, and nothing like a logger."""
     is_other = kind is Unknown or issubclass(kind, Tensor) or is_standard(package_of(kind))
@@ -132,7 +132,7 @@ def _is_plain_attribute(modules: Mapping[str, nn.Module], path: str) -> bool:
     return not (is_registered or name in _INTERNAL or hasattr(getattr(type(module), name, None), "__get__"))
 
 
-@cache
+@by_class
 def _functions_of_a_pass(kind: type) -> list[FunctionType]:
     """`forward`, and the methods that it leads to. PyTorch's own modules leave nothing that a model would read."""
     found, names = list[FunctionType](), ["forward", "__call__"]
