@@ -4,9 +4,11 @@ import time
 from collections.abc import Callable, Generator, Mapping
 from contextlib import closing
 from functools import cached_property
+from typing import cast
 
 from unbroken.checkpoint.catalog import read_manifest, saved_steps
-from unbroken.checkpoint.shards import read_layer_states
+from unbroken.checkpoint.read_ahead import ReadAhead
+from unbroken.checkpoint.shards import read_layer_states, reading_order
 from unbroken.checkpoint.store import Store, StoreError
 from unbroken.checkpoint.store.timeouts import CancellableStore, ReadThreads
 from unbroken.checkpoint.writer import Writer
@@ -15,7 +17,7 @@ from unbroken.comm.system import REAL_SYSTEM, System
 from unbroken.comm.transport import Transport
 from unbroken.errors import Damaged
 from unbroken.numerics.layer_state import ties_as_built
-from unbroken.numerics.state import State
+from unbroken.numerics.state import OwnedState, State
 from unbroken.plan.costs import Costs
 from unbroken.worker.catch_up import StateTransfer
 from unbroken.worker.hand_over import HandOver
@@ -38,9 +40,11 @@ class CheckpointReader:
         self, step: int, constants: Mapping[str, State], check: Callable[[], None]
     ) -> Generator[tuple[str, State], None, None]:
         """Like `read_layer_states`. `check` is called while it waits, and cancels the read by raising."""
-        with closing(CancellableStore(self._store, self._readers, self._timeout, check)) as store:
+        ahead = ReadAhead(self._store, self._readers)
+        with closing(CancellableStore(cast(Store, ahead), self._readers, self._timeout, check)) as store:
             try:
-                yield from read_layer_states(store, read_manifest(store, step), constants.keys(), constants)
+                ahead.expect(reading_order(manifest := read_manifest(store, step), constants.keys()))
+                yield from read_layer_states(store, manifest, constants.keys(), constants)
             except StoreError:
                 self._readers.system.sleep(_RETRY_SECONDS)
                 raise
@@ -48,6 +52,8 @@ class CheckpointReader:
                 if max(saved_steps(store), default=0) > step:
                     raise StoreError(f"The checkpoint of step {step} was replaced while it was read.") from None
                 raise
+            finally:
+                ahead.expect(())  # Frees the answers, even if a request that hangs keeps the store.
 
 
 class LayoutLoader:
@@ -104,11 +110,18 @@ class LayoutLoader:
         replica, agreed = self._replica, self._agreed
         wanted = {*self._needed, *(transfer.layer_state for transfer in self._outgoing)}
         held = replica.state_hashes.digests
-        replica.keep(
-            [name for name in held if name in wanted and agreed.digests.get(name) == held[name]], self._outdated
-        )
+        valid = [name for name in held if name in wanted and agreed.digests.get(name) == held[name]]
+        replica.keep(valid, [*self._outdated, *self._worth_overwriting()])
         replica.state_hashes = m.StateHashes(agreed.step, replica.state_hashes.digests)
         return set(replica.state_hashes.digests)
+
+    def _worth_overwriting(self) -> list[str]:
+        """Layer states whose values may be of no use, but which need not be built again, as after a restore."""
+        built = self._replica.model.layer_states
+        # A snapshot lacks what no update by the job's own optimizer has changed, but a later one may have changed it.
+        if self._is_tight or not self._agreed.digests or any(one.has_own_optimizer for one in built.values()):
+            return []
+        return [name for name in self._needed if name in built]
 
     def _send_updates(self) -> None:
         last, log = self._command.step, self._replica.update_log
@@ -142,7 +155,7 @@ class LayoutLoader:
         with closing(reader.read(self._agreed.step, constants, self._hand_over.serve)) as states:
             for name, state in states:
                 self._hand_over.serve()
-                layer_states[name].load(state)
+                layer_states[name].load(OwnedState(state))
                 state.clear()  # Frees the tensors before the next ones are read.
                 self._replica.accept(name, self._agreed)
                 self._replica.model.device.release_memory(self._replica.profile.state_bytes([name]))
