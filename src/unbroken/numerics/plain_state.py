@@ -32,12 +32,12 @@ def without_wrappers(name: str) -> str:
     return _WRAPPERS.sub("", name)
 
 
-def plain_keys(layer: nn.Module, index: int) -> dict[str, str]:
-    """From each key of the layer's `state_dict` to that of the uncut model's."""
+def plain_keys(layer: nn.Module, index: int) -> dict[str, list[str]]:
+    """From each key of the layer's `state_dict` to those that the uncut model's has for that tensor."""
+    owns = {path: own for path, module in layer.named_modules() if (own := vars(module).get(OWN_NAMES))}
     places = {
         f"{path}.{attribute}.".removeprefix("."): f"{own_path}."
-        for path, module in layer.named_modules()
-        if (own := vars(module).get(OWN_NAMES))
+        for path, own in owns.items()
         for attribute, own_path in own.paths.items()
     }
     keys = {}
@@ -45,7 +45,9 @@ def plain_keys(layer: nn.Module, index: int) -> dict[str, str]:
         dotted = without_wrappers(f"{key}.")
         place = next((place for place in places if dotted.startswith(without_wrappers(place))), None)
         plain = places[place] + dotted.removeprefix(without_wrappers(place)) if place else f"{index}.{dotted}"
-        keys[key] = without_wrappers(plain).removesuffix(".")
+        plain = plain.removesuffix(".")
+        others = (path for own in owns.values() for path in (own.exported or {}).get(plain, ()))
+        keys[key] = list(dict.fromkeys(map(without_wrappers, (plain, *others))))
     return keys
 
 

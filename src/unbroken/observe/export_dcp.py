@@ -59,7 +59,8 @@ def _pieces(model: Model, store: Store, step: int) -> Iterator[dict[str, Any]]:
         model.build(layer, at_start=False)
         load_checkpoint(model, store, step)
         module, names = model.layers[layer], plain_keys(model.layers[layer], layer)
-        weights = {names[key]: value for key, value in module.state_dict().items() if names[key] not in written}
+        entries = module.state_dict().items()
+        weights = {name: value for key, value in entries for name in names[key] if name not in written}
         written.update(weights)
         trained = [one for one in optimized(model, _WITHOUT_DCP) if one.name not in settings]
         settings |= {one.name: _settings_of(one.group) for one in trained}

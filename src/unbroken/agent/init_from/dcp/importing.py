@@ -46,8 +46,8 @@ class _Outline:
     """The buffers and the extra state, each with the hash of the value that the job builds."""
     trained_buffers: set[str] = field(default_factory=set)
     """Those that an `after_step` may write."""
-    tied: defaultdict[str, list[str]] = field(default_factory=lambda: defaultdict(list))
-    """By a tied weight's layer state, all of its names."""
+    uses: defaultdict[str, set[str]] = field(default_factory=lambda: defaultdict(set))
+    """By a parameter's name in our checkpoints, all of its names. A tied weight has several."""
     optimized: list[str] = field(default_factory=list)
 
 
@@ -107,16 +107,16 @@ class DcpImport:
         for layer in self._layers:
             module = self._build(layer)
             names, after_step = plain_keys(module, layer), self.model.layer_states[str(layer)].after_step
-            ties = {state.parameters[name]: name for name, state in self.model.layer_states.items() if "." in name}
+            states = self.model.layer_states.values()
+            stored = {parameter: name for state in states for name, parameter in state.parameters.items()}
             for key, value in module.state_dict(keep_vars=True).items():
-                if not isinstance(value, nn.Parameter):
-                    outline.others[names[key]] = _hash_of(value)
-                    if after_step and f"{layer}.{key}" in after_step.buffers:
-                        outline.trained_buffers.add(names[key])
+                if isinstance(value, nn.Parameter):
+                    outline.shapes |= {name: list(value.shape) for name in names[key]}
+                    outline.uses[stored[value]].update(names[key])
                     continue
-                outline.shapes[names[key]] = list(value.shape)
-                if value in ties:
-                    outline.tied[ties[value]].append(names[key])
+                outline.others |= dict.fromkeys(names[key], _hash_of(value))
+                if after_step and f"{layer}.{key}" in after_step.buffers:
+                    outline.trained_buffers.update(names[key])
             if not self.flag.weights_only:
                 outline.optimized += [one.name for one in optimized(self.model, _WEIGHTS_ONLY)]
         return outline
@@ -155,7 +155,7 @@ class DcpImport:
 
     def _state_entries(self, name: str) -> dict[str, str]:
         """A tied weight's state may be saved under any of its names."""
-        names = next((names for names in self._outline.tied.values() if name in names), [name])
+        names = sorted(next((names for names in self._outline.uses.values() if name in names), [name]))
         return next(filter(None, map(self._reader.optimizer_state.get, names)), {})
 
     def _saved_buffers(self) -> list[str]:
@@ -175,12 +175,13 @@ class DcpImport:
         own = [str(layer), *sorted({tie for tie in tie_names(self.model.job).values() if tie.startswith(f"{layer}.")})]
         if self._first_step:
             self._load_optimizer_state([one for one in optimized(self.model, _WEIGHTS_ONLY) if one.layer_state in own])
-        keys = {key: self._entries[name] for key, name in plain_keys(module, layer).items() if name in taken}
+        keys = {key: self._entries[names[0]] for key, names in plain_keys(module, layer).items() if names[0] in taken}
         module.load_state_dict(self._reader.read(keys), strict=False)
         states = {}
         for name in own:
-            self._refuse_if_untied(self._outline.tied.get(name, []))
             layer_state = self.model.layer_states[name]
+            for parameter in layer_state.parameters:
+                self._refuse_if_untied(sorted(self._outline.uses[parameter]))
             if layer_state.update:
                 replay_schedule(layer_state, layer_state.update, self._first_step)
             state = layer_state.state()
@@ -192,7 +193,7 @@ class DcpImport:
         return parts.Part(self.model.digests(own), tuple(shards))
 
     def _refuse_if_untied(self, names: list[str]) -> None:
-        if len({_hash_of(self._read(name)) for name in names}) > 1:
+        if len(names) > 1 and len({_hash_of(self._read(name)) for name in names}) > 1:
             raise refusal(self.flag, f"the job ties {' and '.join(names)}, but that checkpoint has unequal values.")
 
     def _load_optimizer_state(self, trained: list[Optimized]) -> None:
