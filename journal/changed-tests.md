@@ -1774,3 +1774,6 @@ No independent reader has checked these yet. See [rerouting.md](rerouting.md).
 | The simulation's faults in an offload | They also strike in a reroute, at two further points. A new planted bug loses a rerouted micro-batch's return address. |
 | The in-flight checks of `tests/simulation/instrumented.py` and `tests/plan/test_plans.py` | Stricter: a repair may no longer exceed the limit. |
 | `test_a_late_input_delays_no_other` | A late input no longer keeps a place within the limit. |
+
+`test_an_evaluation_keeps_to_a_plan_for_lockstep` had a limit of 820 MiB, which was 1 or 2 MiB above what the planner demands, so it failed whenever the imports grew. It now takes the planner's least figure plus 2 MiB, and bounds the part beside PyTorch's.
+Its failure did show a real cost: a start had stopped collecting garbage, which saved 0.3 s and took 6 MiB in every worker. We undid that.

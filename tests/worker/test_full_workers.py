@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -133,10 +134,15 @@ def test_large_tensors_between_stages_are_planned_near_their_peak(directory: Pat
 def test_an_evaluation_keeps_to_a_plan_for_lockstep(directory: Path, tmp_path: Path) -> None:
     """Two workers send 64 MiB at a time to a third, which is slower in an evaluation."""
     (job := tmp_path / "job.py").write_text(WITH_A_SLOW_EVALUATION)
-    with start(directory, job, "--workers", 3, "--stages", 2, "--memory", "820MiB") as run:
+    layout = "--workers", 3, "--stages", 2
+    with start(tmp_path / "refused", job, *layout, "--memory", "700MiB") as refused:
+        least = re.search(r"needs (\d+) MiB, of which PyTorch and the job take (\d+) MiB", refused.wait(2).errors)
+    assert least and int(least[1]) - int(least[2]) <= 513
+    memory = int(least[1]) + 2  # Two starts measure PyTorch's share alike within that.
+    with start(directory, job, *layout, "--memory", f"{memory}MiB") as run:
         run.wait_for("evaluated", lambda event: event["step"] >= 1)
         workers = run.all("layout")[-1]["workers"]
-        assert sorted(worker["stage"] for worker in workers) == [0, 0, 1] and max(map(peak, workers)) <= 820 * MIB
+        assert sorted(worker["stage"] for worker in workers) == [0, 0, 1] and max(map(peak, workers)) <= memory * MIB
 
 
 def test_the_preflight_ends_although_a_layer_s_inputs_take_much_of_the_memory() -> None:
