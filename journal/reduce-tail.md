@@ -7,3 +7,4 @@ Loopback has no such stalls.
 
 1. On 64 hosts: does the tail come from the hops, from the bytes, or from TCP's congestion control and acknowledgements?
 2. On the same hosts: what do the pings, which are half of all packets, take from a core that computes?
+3. On 64 hosts, in whole runs: the hypervisor stalls a host mostly just after it has been idle. Does a step get shorter if the core never halts?
