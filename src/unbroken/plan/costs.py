@@ -11,8 +11,9 @@ from typing import Generic, NamedTuple, TypeVar
 import numpy
 from numpy.typing import NDArray
 
-from unbroken.plan.layout import Layout
+from unbroken.plan.layout import BESIDE, Layout
 from unbroken.plan.offload import offload_peers
+from unbroken.plan.schedule import TRAITS
 from unbroken.preflight.profile import Cost, JobProfile, LayerProfile
 
 Floats = NDArray[numpy.float64]
@@ -220,13 +221,16 @@ class Costs:
     def repair_memory(self, layout: Layout, stage: int) -> int:
         """The extra memory that lets a step be resumed after a failure.
 
-        It holds every tensor sent, the all-reduce's result apart from the local sums, and twice as much in flight.
+        It holds every tensor sent, and the all-reduce's result apart from the local sums. GPipe also has the lost
+        micro-batches in flight.
         """
         quota, total = max(layout.quotas[stage]), 0.0
         for chunk in layout.chunks_of(stage):
             cost = self.chunk(chunk.start, chunk.stop)
             sent = cost.input + cost.output
-            total += quota * sent + cost.sums / 2 + min(chunk.in_flight_limit, quota) * cost.activations
+            total += quota * sent + cost.sums / 2
+            if TRAITS[layout.schedule].forwards_first:
+                total += min(chunk.in_flight_limit, quota) * cost.activations
         return int(total)
 
     def memory_budget(self, layout: Layout, stage: int, memory: int, repairs: bool) -> MemoryBudget:
@@ -237,7 +241,8 @@ class Costs:
         free -= repairs * self.repair_memory(layout, stage)
         # One offloaded micro-batch runs at a time. The others hold their messages: before running, or for a repair.
         running = int(max(self.chunk(chunk.start, chunk.stop).activations for chunk in chunks))
-        most_peers = len(offload_peers(layout, layout.dp_groups[stage][0]))  # No rank has more than rank 0.
+        # No rank has a longer row than rank 0, which lacks only the adjacent peers on one side.
+        most_peers = len(offload_peers(layout, layout.dp_groups[stage][0])) + BESIDE
         messages = most_peers * max(self.bytes_at_cut[c.start] + self.bytes_at_cut[c.stop] for c in chunks) + 1
         offloads = min(max(free - running, 0) // 2 // messages, max(layout.quotas[stage]))
         return MemoryBudget(repairs, offloads, free - (running + offloads * messages if offloads else 0))
