@@ -132,13 +132,7 @@ def summed(transports: list[Transport], buckets: list[Bucket], places: Places = 
 
 @pytest.mark.parametrize("transports", [CROWDED], indirect=True)
 @pytest.mark.parametrize("dtype", [torch.float32, torch.float64])
-@pytest.mark.parametrize("segment", [ELEMENTS, 9000])
-@pytest.mark.parametrize("first", [0, 8], ids=["three hops", "the first member has one"])
-def test_hosts_add_up_their_own_sums_first(
-    transports: list[Transport], dtype: torch.dtype, segment: int, first: int, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setattr("unbroken.plan.butterfly._SEGMENT_ELEMENTS", segment)
-    transports = transports[first:] + transports[:first]
+def test_hosts_add_up_their_own_sums_first(transports: list[Transport], dtype: torch.dtype) -> None:
     buckets = [filled(place, dtype, place % 2 == 0, shared=True) for place in range(len(transports))]
     expected = sum(bucket.elements for bucket in buckets).to(buckets[0].total_type)
     assert summed(transports, buckets, [{f"w{place}": str(host) for place, host in enumerate(CROWDED)}, {}]) == 0

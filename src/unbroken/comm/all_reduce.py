@@ -10,11 +10,9 @@ linear: the gradients that the members have added must have the same checksum as
 Replicas on one host send each other no data. Their buckets are in shared memory, and they lend each other the slices.
 """
 
-from collections import defaultdict
 from collections.abc import Generator, Iterator, Sequence
 from functools import partial
 from itertools import groupby
-from operator import itemgetter
 from typing import NamedTuple
 
 import msgspec
@@ -74,13 +72,11 @@ class AllReduce:
         self._transport, self._generation = transport, generation
         self._amaxes: list[int] = []
         self._checksum = 0
-        is_nearby = len(set(map(host_of, self.members))) == 1
-        ranges = segments(bucket.elements.numel(), len(self.members) * is_nearby, default_device().runs_ahead)
+        self._is_nearby = len(set(map(host_of, self.members))) == 1
+        ranges = segments(bucket.elements.numel(), len(self.members) * self._is_nearby, default_device().runs_ahead)
         self._hops = partial(hops, self.members, transport.me, places=places)
         self._segments = [(elements, self._hops(elements)) for elements in ranges]
         """A large bucket is reduced in segments, each a range of its elements with this worker's hops for them."""
-        self._depth = len(hops(self.members, self.members[0], range(0), places=places))
-        """The usual number of hops each way. All members must agree on it, whatever their own."""
 
     def balance(self, quotas: Sequence[int]) -> None:
         """Gives slower members smaller slices to sum. All must call it with the same quotas, between the same steps."""
@@ -103,68 +99,63 @@ class AllReduce:
         return self._checksum
 
     def _sum(self, seq: int) -> Iterator[Key]:
-        """In each turn a segment begins, and each earlier one goes a hop further. So a slice has a turn to arrive.
+        """Within a host three segments are under way at once, so that members seldom have to wait."""
+        segments = [((seq, self.name, number), *segment) for number, segment in enumerate(self._segments)]
+        lead = int(self._is_nearby)
+        for turn in range(-lead, len(segments) + lead):
+            if turn + lead < len(segments):
+                self._scatter(*segments[turn + lead])
+            if 0 <= turn < len(segments):
+                yield from self._add_up(*segments[turn])
+            if turn >= lead:
+                yield from self._gather(*segments[turn - lead])
 
-        All members send and await their slices in the same order, by turn and then by segment, so none can deadlock.
-        """
-        waiting: dict[int, list[tuple[int, Iterator[Key | int]]]] = defaultdict(list)  # By turn.
-        for number, segment in enumerate(self._segments):
-            waiting[number].append((number, self._butterfly((seq, self.name, number), *segment)))
-        while waiting:
-            for number, butterfly in sorted(waiting.pop(turn := min(waiting)), key=itemgetter(0), reverse=True):
-                for awaited in butterfly:
-                    if not isinstance(awaited, int):
-                        yield awaited
-                    elif number + awaited > turn:
-                        waiting[number + awaited].append((number, butterfly))
-                        break
+    def _butterfly(self, key: Key, elements: range, route: Sequence[Hop]) -> Iterator[Key]:
+        self._scatter(key, elements, route)
+        yield from self._add_up(key, elements, route)
+        yield from self._gather(key, elements, route)
 
-    def _butterfly(self, key: Key, elements: range, route: Sequence[Hop]) -> Iterator[Key | int]:
-        """Reduces one segment. Before each hop's keys it yields that hop's turn, counted from the segment's first."""
+    def _scatter(self, key: Key, elements: range, route: Sequence[Hop]) -> None:
+        """Sends the first hop's slices, which depend on no other member."""
+        for hop in route[:1]:
+            self._send((*key, "in", 0), hop.gives, self.bucket.elements, 0, torch.int64)
+
+    def _add_up(self, key: Key, elements: range, route: Sequence[Hop]) -> Iterator[Key]:
+        """All that lies between `_scatter` and `_gather`."""
         bucket = self.bucket
         # Reduce-scatter. Each hop narrows the slice that this worker sums, which starts at `offset` in the bucket.
         sums, offset = bucket.elements[elements.start : elements.stop], elements.start
+        is_copy = False  # A repair needs the bucket's own sums unchanged, so the first addition makes a copy.
         for depth, hop in enumerate(route):
-            self._send((*key, "in", depth), hop.gives, sums, offset, torch.int64)
-            yield min(depth + 1, self._depth)
+            if depth:
+                self._send((*key, "in", depth), hop.gives, sums, offset, torch.int64)
             sums, offset = sums[hop.kept.start - offset :][: len(hop.kept)], hop.kept.start
-            # A repair needs the bucket's own sums unchanged, so the first addition makes a copy.
-            sums = yield from self._add_up((*key, "in", depth), hop, sums, sums if depth else torch.empty_like(sums))
+            out, loans = sums if is_copy or not hop.takes else torch.empty_like(sums), []
+            for piece in hop.takes:
+                received = yield from self._receive((*key, "in", depth, piece.peer))
+                if isinstance(received, _Lent):
+                    loans.append(received.loan)
+                    continue
+                if received.dtype == torch.uint8:
+                    packing.unpack(received, out, addend=sums)
+                else:
+                    torch.add(sums, received.to(sums.device), out=out)
+                sums = out
+            if loans:
+                _add_loans(sums.numpy(), loans, out.numpy())
+            sums, is_copy = out, True
         (totals := bucket.totals[offset : offset + len(sums)]).copy_(sums)
         # All-gather, along the same hops in reverse.
-        for depth, hop in reversed(list(enumerate(route))[1:]):
+        for depth, hop in reversed(list(enumerate(route))):
             self._send((*key, "out", depth), hop.takes, bucket.totals, 0, bucket.total_type)
-            yield 2 * self._depth - depth
-            yield from self._gather((*key, "out", depth), hop)
-        for hop in route[:1]:
-            self._send((*key, "out", 0), hop.takes, bucket.totals, 0, bucket.total_type)
-        self._checksum -= bucket.summed_checksum(sums, totals, offset)  # Only after the totals have last been sent.
-        del sums
-        for hop in route[:1]:
-            yield 2 * self._depth
-            yield from self._gather((*key, "out", 0), hop)
+            if depth:
+                yield from self._gather(key, elements, route, depth)
+        self._checksum -= bucket.summed_checksum(sums, totals, offset)
 
-    def _add_up(self, key: Key, hop: Hop, sums: torch.Tensor, out: torch.Tensor) -> Generator[Key, None, torch.Tensor]:
-        """Returns `sums` plus the slices that this worker takes in one hop. `out` is room for that."""
-        loans = []
-        for piece in hop.takes:
-            received = yield from self._receive((*key, piece.peer))
-            if isinstance(received, _Lent):
-                loans.append(received.loan)
-                continue
-            if received.dtype == torch.uint8:
-                packing.unpack(received, out, addend=sums)
-            else:
-                torch.add(sums, received.to(sums.device), out=out)
-            sums = out
-        if loans:
-            _add_loans(sums.numpy(), loans, out.numpy())
-        return out
-
-    def _gather(self, key: Key, hop: Hop) -> Iterator[Key]:
+    def _gather(self, key: Key, elements: range, route: Sequence[Hop], depth: int = 0) -> Iterator[Key]:
         """Stores the totals of the slices that this worker gave away in one hop."""
-        for piece in hop.gives:
-            received = yield from self._receive((*key, piece.peer))
+        for piece in route[depth].gives if route else ():
+            received = yield from self._receive((*key, "out", depth, piece.peer))
             totals = self.bucket.totals[piece.start : piece.stop]
             if isinstance(received, _Lent):
                 self._store_lent(received, totals)

@@ -16,8 +16,8 @@ from typing import NamedTuple
 PACKED_SUM_BYTES, PACKED_TOTAL_BYTES = 4.4, 3.45
 """Bytes for each element of a dense gradient, in the reduce-scatter and in the all-gather. See journal/packing.md."""
 
-_SEGMENT_ELEMENTS, _FEWEST_SEGMENTS = 1 << 20, 4
-"""A bucket is reduced whole unless it has so many segments. These overlap, and bound the memory for messages."""
+_SEGMENT_ELEMENTS = 1 << 21
+"""Fewer than twice this many accumulator elements are reduced at a time, which bounds the memory for messages."""
 _NEARBY_PIECE_ELEMENTS = 384 << 10
 """Within a host a slice has about this many, so that it is added up in the cache."""
 _GPU_SEGMENT_ELEMENTS = 1 << 25
@@ -124,14 +124,14 @@ def slice_weights(members: Sequence[str], quotas: Sequence[int]) -> dict[str, in
 
 
 def segments(elements: int, nearby: int = 0, on_gpus: bool = False) -> list[range]:
-    """Divides a bucket into equal ranges, which are all-reduced one by one. `nearby` members are all on one host."""
+    """Divides a bucket into equal ranges, which are all-reduced in turn. `nearby` members are all on one host."""
     if nearby and on_gpus:
         count = max(math.ceil(elements / _GPU_SEGMENT_ELEMENTS), 1)
     elif nearby > 1:
         slices = min(nearby // _rows(nearby), _NEARBY_PIECES)
         count = max(math.ceil(elements / (slices * _NEARBY_PIECE_ELEMENTS)), 1)
     else:
-        count = elements // _SEGMENT_ELEMENTS if elements >= _FEWEST_SEGMENTS * _SEGMENT_ELEMENTS else 1
+        count = max(elements // _SEGMENT_ELEMENTS, 1)
     return [range(elements * number // count, elements * (number + 1) // count) for number in range(count)]
 
 

@@ -204,8 +204,7 @@ class GroupAllReduce(AllReduce):
         return [member for member in self.members if member in involved]
 
     def _barrier(self, key: Key) -> Iterator[Key]:
-        butterfly = self._butterfly(key, range(0), hops(self.members, self._transport.me, range(0)))
-        return (awaited for awaited in butterfly if not isinstance(awaited, int))
+        return self._butterfly(key, range(0), hops(self.members, self._transport.me, range(0)))
 
     def _await(self, collective: Future[None], key: Key) -> Iterator[Key]:
         yield _notify(self._transport, self._generation, collective, key)
