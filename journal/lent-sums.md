@@ -54,3 +54,27 @@ So the work fell by 35 to 57%, which is 1.6% of an undisturbed step, and **whole
 The butterfly ignored where its members are, so each of a host's replicas sent its whole sum over the network. Now those of one host form a row, and at the next level those of one site.
 The bytes that leave a place fall by the number of its replicas: a test counts them for equal and unequal places. A place with very few members gets no row, since the narrowest row sets the width of all.
 With one worker a host, and on one machine, the shape is as before. `--exchange torch` keeps the old shape, since its collectives need all members of a row to meet.
+
+Processor ms of one member of eight, for 4 million elements over loopback, in three alternating runs on a busy machine. Lending is part of the gain.
+
+| | before | after |
+|---|---|---|
+| two hosts | 35, 39, 48 | 16, 17, 15 |
+| four hosts | 43, 37, 30 | 30, 24, 26 |
+
+## Overlapping segments between hosts lost
+
+Between hosts a large bucket's segments run one after the other, so each pays the latency of every hop. In commit `7d9f6cbf` each segment is a hop behind the one before, and half as large.
+`benchmarks/all_reduce_time.py` at commit `02bba2af` gave these for 24 million elements, in three alternating runs on a very busy machine. The delay is simulated in the receiver.
+
+| | wall ms: in turn | overlapped | processor ms: in turn | overlapped | further MiB |
+|---|---|---|---|---|---|
+| 3 hosts | 308, 414, 351 | 416, 437, 330 | 190, 180, 196 | 236, 227, 226 | 9, 22, 1 |
+| 3 hosts, 25 ms apart | 1,061, 1,147, 961 | 804, 1,105, 794 | 247, 255, 255 | 285, 317, 285 | 13, 7, -10 |
+| 2 hosts of 2, 25 ms apart | 869, 957, 847 | 663, 756, 747 | 147, 179, 153 | 168, 210, 208 | 32, 21, 27 |
+
+It gains 4 to 24% over a long distance, but takes a fifth more processor time, which is what small hosts lack, and more memory. We reverted it. It has not run on real hosts.
+
+## Clearing the sums
+
+PyTorch's `zero_` reads each line before it overwrites it, and `memset` does not. For 4 million elements a busy core took 1.0 to 1.3 ms where it had taken 1.2 to 2.1. We did not time that by itself in a whole run, where clearing took 36 ms of llama-12's step.

@@ -23,7 +23,7 @@ _NEARBY_PIECE_ELEMENTS = 384 << 10
 _GPU_SEGMENT_ELEMENTS = 1 << 25
 """Between a host's GPUs a segment has at most this many. It takes less time to add up than its two waits take."""
 _NEARBY_PIECES = 8
-"""A segment has no more elements than this many such slices, or a worker's shared memory would overflow."""
+"""A segment has no more elements than this many such slices. That bounds the memory if they cannot be lent."""
 _MAX_SINGLE_ROW = 20
 """Up to this many members all send to each other directly, so each slice can suit its member's speed."""
 _MAX_ROW_WIDTH = 12
