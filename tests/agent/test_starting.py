@@ -94,6 +94,41 @@ def test_a_later_host_only_surveys_the_layers_unless_something_has_changed_that_
     assert "run twice on the same input" in start(2)
 
 
+_JOB_WITH_A_WIDE_HEAD = """
+import sys, torch, unbroken
+
+class Head(torch.nn.Linear):
+    def forward(self, x):
+        output = super().forward(x)
+        if output.requires_grad:
+            output.register_hook(lambda _: print("the head's backward pass", file=sys.stderr))
+        return output
+
+def job():
+    return unbroken.Job(
+        layers=[lambda: torch.nn.Linear(1, 4096), lambda: Head(4096, 8192)],
+        dataset=[(torch.ones(1), 0)],
+        loss=lambda output, _: (output.sum(), 1),
+        optimizer=lambda named: torch.optim.AdamW([p for _, p in named], fused=True),
+        global_batch=1,
+        micro_batch=1,
+        steps=1,
+    )
+"""
+
+
+def test_a_later_host_tries_no_backward_pass_of_a_layer_that_it_could_never_hold(tmp_path: Path) -> None:
+    def start(memory: str, status: int) -> str:
+        flags, new_host = ("--workers", 1, "--memory", memory), {"XDG_STATE_HOME": tempfile.mkdtemp(dir=tmp_path)}
+        return unbroken("run", job, "--dir", tmp_path / "run", *flags, status=status, env=new_host).errors
+
+    (job := tmp_path / "wide.py").write_text(_JOB_WITH_A_WIDE_HEAD)
+    start("4GiB", 0)
+    assert "the head's backward pass" in start("3GiB", 0)
+    alone = start("500MiB", 2)  # With other hosts it would hold the first layer.
+    assert "A worker that holds only layer 1" in alone and "the head's backward pass" not in alone
+
+
 _IMPORTS_EARLY = """
 import sys, tempfile, pathlib
 from unbroken.agent.early_imports import import_early

@@ -113,7 +113,7 @@ class LayerProbes:
         shared_bytes = sent_bytes = 0
         for index in range(len(signatures), len(builders)):
             survey, outputs = survey_layer(model, index, inputs, signatures)
-            if not self._with_probes and survey.signature not in signatures:
+            if not self._with_probes and survey.signature not in signatures and self._could_hold(index):
                 self._compare_gradients(index, inputs)
             inputs = outputs
             drop_layers(model)
@@ -131,6 +131,11 @@ class LayerProbes:
             shared_bytes, sent_bytes = 0, sent_bytes + 2 * survey.output
             if is_full:
                 return
+
+    def _could_hold(self, index: int) -> bool:
+        """A small host is never given a layer whose state and sums exceed its memory, and may lack room to try it."""
+        probe = self._before[index]
+        return sum(cost.state + cost.sum for cost in (probe.profile.cost, *probe.ties.values())) <= self._limits.memory
 
     def _compare_gradients(self, index: int, inputs: Activations) -> None:
         """In training, only updates are always compared with another machine's."""
