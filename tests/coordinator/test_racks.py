@@ -1,4 +1,4 @@
-"""`--machine` and `--rack` reach the coordinator from real hosts."""
+"""`--machine`, `--rack` and `--site` reach the coordinator from real hosts."""
 
 from contextlib import ExitStack
 from pathlib import Path
@@ -23,3 +23,20 @@ def test_each_stage_gets_a_named_machine_of_each_rack(tmp_path: Path) -> None:
 
         layout = hosts[0].wait_for("layout", has_both_racks_in_each_stage)
     assert {machine_of(worker["id"]) for worker in layout["workers"]} == {"a1", "a2", "b1", "b2"}
+
+
+def test_each_stage_is_in_one_site_and_the_run_trains_on_while_it_measures_their_link(tmp_path: Path) -> None:
+    """By their names alone, the machines of a stage would be in both sites."""
+    with EtcdCluster(tmp_path / "etcd", size=1) as etcd, ExitStack() as stack:
+        flags = ("--etcd", etcd.endpoints, "--stages", 2, "--max-stages", 2)
+        hosts = [
+            stack.enter_context(start(tmp_path / "run", *flags, "--machine", name, "--site", name[1], command="join"))
+            for name in ("a1", "a2", "b1", "b2")
+        ]
+
+        def has_one_site_in_each_stage(layout: dict) -> bool:
+            places = {(worker["stage"], machine_of(worker["id"])[1]) for worker in layout["workers"]}
+            return len(layout["workers"]) == 4 and len(places) == 2
+
+        since = hosts[0].events.index(hosts[0].wait_for("layout", has_one_site_in_each_stage))
+        hosts[0].wait_for("step", lambda _: sum(event["event"] == "step" for event in hosts[0].events[since:]) > 5)

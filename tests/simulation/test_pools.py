@@ -9,6 +9,7 @@ from tests.simulation.pools import POOLS, SITES
 from tests.simulation.run import simulate
 from tests.simulation.scenario import HostKind, costs_of
 from tests.simulation.script import JITTERS, Script, scenario
+from tests.simulation.world import DEADLINE
 from unbroken import events
 from unbroken.comm import messages as m
 from unbroken.comm.settings import Cadence
@@ -83,3 +84,20 @@ def test_the_loss_of_a_whole_rack_costs_no_restore(racks: str, stages: int, seed
     script.run.add_host(1)  # In the lost rack, but only once that is lost, so that a pipeline remains.
     _lose_during_the_passes(script, [name for name, worker in workers.items() if worker.kind.rack == "a"])
     assert not script.events(events.Restored)
+
+
+@pytest.mark.parametrize("seed", JITTERS)
+def test_two_machines_that_keep_dropping_out_do_not_stay_a_stage_s_only_holders(seed: int) -> None:
+    script = Script(scenario((0, 1, 1, 1, 1), Shape(6, False, 6), LayoutConfig(2, 2), steps=10**4), seed)
+    script.until_event(events.Stepped, step=3)
+    unreliable = [m.machine_of(worker.name) for worker in script.dp_groups()[0]]
+    script.declare("kill_host")
+    for machine in unreliable * 2:
+        script.until_event(events.Stepped)
+        for host in script.run.hosts:
+            if host.alive and host.name.split("-")[0] == machine:
+                host.kill(quietly=False)
+        script.run.add_host(1, machine)
+        again = script.world.now + 2 * DEADLINE
+        script.until(lambda: script.world.now > again and sum(map(len, script.dp_groups())) == 4)  # noqa: B023
+    assert [sum(m.machine_of(w.name) in unreliable for w in group) for group in script.dp_groups()] == [1, 1]
