@@ -3,7 +3,8 @@
 from contextlib import ExitStack
 from pathlib import Path
 
-from tests.support.checkpoint_runs import start
+from tests.support.checkpoint_runs import JOB, start
+from tests.support.fault_trial import reference
 from tests.support.servers import EtcdCluster
 from unbroken.comm.messages import machine_of
 
@@ -25,18 +26,11 @@ def test_each_stage_gets_a_named_machine_of_each_rack(tmp_path: Path) -> None:
     assert {machine_of(worker["id"]) for worker in layout["workers"]} == {"a1", "a2", "b1", "b2"}
 
 
-def test_each_stage_is_in_one_site_and_the_run_trains_on_while_it_measures_their_link(tmp_path: Path) -> None:
-    """By their names alone, the machines of a stage would be in both sites."""
+def test_a_pipeline_through_two_sites_has_the_reference_s_bits_while_it_measures_their_link(tmp_path: Path) -> None:
     with EtcdCluster(tmp_path / "etcd", size=1) as etcd, ExitStack() as stack:
-        flags = ("--etcd", etcd.endpoints, "--stages", 2, "--max-stages", 2)
+        flags = ("--etcd", etcd.endpoints, "--stages", 2, "--workers", 1)
         hosts = [
-            stack.enter_context(start(tmp_path / "run", *flags, "--machine", name, "--site", name[1], command="join"))
-            for name in ("a1", "a2", "b1", "b2")
+            stack.enter_context(start(tmp_path / "run", *flags, "--site", site, command="join", steps=10))
+            for site in ("east", "west")
         ]
-
-        def has_one_site_in_each_stage(layout: dict) -> bool:
-            places = {(worker["stage"], machine_of(worker["id"])[1]) for worker in layout["workers"]}
-            return len(layout["workers"]) == 4 and len(places) == 2
-
-        since = hosts[0].events.index(hosts[0].wait_for("layout", has_one_site_in_each_stage))
-        hosts[0].wait_for("step", lambda _: sum(event["event"] == "step" for event in hosts[0].events[since:]) > 5)
+        assert [host.wait().bits() for host in hosts] == [reference(JOB, "--set", "steps=10")] * 2
