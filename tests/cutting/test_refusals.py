@@ -23,6 +23,9 @@ def job_with(builder: Callable[[], nn.Module], **fields: Any) -> Job:
     return dataclasses.replace(modules.job("looped"), model=builder, **fields)
 
 
+SCALES: dict[int, float] = {}
+
+
 class LayerDrop(Base):
     def body(self, x: Tensor) -> Tensor:
         for block in self.blocks:
@@ -37,12 +40,10 @@ class ThroughNumPy(Base):
         return super().body(x) / float(scale)
 
 
-class LeavesANumber(Base):
+class LeavesAGlobal(Base):
     class Inner(Block):
-        scale = 1.0
-
         def forward(self, x: Tensor) -> Any:
-            self.scale = x.std().item()
+            SCALES[id(self)] = x.std().item()
             return super().forward(x)
 
     def __init__(self) -> None:
@@ -50,37 +51,34 @@ class LeavesANumber(Base):
 
     def body(self, x: Tensor) -> Tensor:
         x = self.blocks[2](self.blocks[1](self.blocks[0](x)))
-        return x / self.blocks[0].scale  # LeavesANumber
+        return x / SCALES.get(id(self.blocks[0]), 1)  # LeavesAGlobal
 
 
-class SharesACache(Base):
-    class Cache:
-        def __init__(self) -> None:
-            self.states = []
+LOSSES: list[Tensor] = []
 
+
+class LeavesALoss(Base):
     class Inner(Block):
-        def forward(self, x: Tensor, cache: Any) -> Any:
-            cache.states.append(x)
-            return super().forward(sum(cache.states))
+        def forward(self, x: Tensor) -> Any:
+            if current_step() > 1:
+                LOSSES.append(x.square().mean())
+            return super().forward(x)
 
     def __init__(self) -> None:
         super().__init__(self.Inner)
 
     def body(self, x: Tensor) -> Tensor:
-        cache = self.Cache()
-        for block in self.blocks:
-            x = block(x, cache)  # SharesACache
-        return x
+        LOSSES.clear()
+        return super().body(x) + sum(LOSSES)
 
 
-class Halve(torch.autograd.Function):
-    forward = staticmethod(lambda context, x: x / 2)
-    backward = staticmethod(lambda context, gradient: gradient)
-
-
-class OwnFunction(Base):
+class HooksForAWhile(Base):
     def body(self, x: Tensor) -> Tensor:
-        return super().body(Halve.apply(x))
+        found: list[Tensor] = []
+        if current_step() == 1:
+            return super().body(x)
+        with self.blocks[0].register_forward_hook(lambda _, __, output: found.append(output)):
+            return super().body(x) + sum(found)
 
 
 class Differentiates(Base):
@@ -108,8 +106,7 @@ class OtherObject(Base):
     [
         (LayerDrop, "generator of Python"),
         (ThroughNumPy, "type ndarray"),
-        (LeavesANumber, "computes something else"),
-        (SharesACache, "computes something else"),
+        (LeavesAGlobal, "computes something else"),
         (Differentiates, "gradient through several blocks"),
         (OtherObject, "left in another object"),
     ],
@@ -119,9 +116,24 @@ def test_a_forward_that_cannot_be_cut(model: type[nn.Module], reason: str) -> No
         cut(job_with(model))
 
 
-def test_the_gradient_of_an_own_function_is_not_lost() -> None:
-    with pytest.raises(Refused, match=r"autograd\.Function"):
-        cut(job_with(OwnFunction))
+@pytest.mark.parametrize("model", [LeavesALoss, HooksForAWhile])
+def test_a_later_loss_that_no_other_layer_would_get_stops_the_run(model: type[nn.Module]) -> None:
+    job = cut(job_with(model))
+    with pytest.raises(Refused, match=r"blocks\.0 leaves a tensor with a gradient"):
+        inprocess.train(job)
+
+
+def test_a_later_branch_that_reads_an_attribute_stops_the_run() -> None:
+    class Late(Base):
+        def __init__(self) -> None:
+            super().__init__(modules.LateLosses.Inner)
+
+        def body(self, x: Tensor) -> Tensor:
+            y = super().body(x)
+            return y + self.blocks[0].aux if current_step() > 2 and torch.is_tensor(self.blocks[0].aux) else y
+
+    with pytest.raises(Refused, match=r"(?s)attribute blocks.0.aux, which only another layer has set.*torch.is_tensor"):
+        inprocess.train(cut(job_with(Late)))
 
 
 def test_a_later_branch_that_needs_more_stops_the_run() -> None:
@@ -158,6 +170,7 @@ def on_meta() -> nn.Module:
         (with_a_view, "embed.weight shares memory with a tensor"),
         (on_meta, "on the meta device"),
         (lambda: nn.Embedding(modules.VOCABULARY, 4), "keeps no blocks"),
+        (lambda: torch.compile(Base()), "compile=True instead"),
         (lambda: 3, "returned int"),
     ],
 )

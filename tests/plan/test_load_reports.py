@@ -10,7 +10,7 @@ from unbroken.plan.scheduler import PassScheduler, pass_queues
 
 PROFILE = gpt(1, 8, 8, 8, (0.1, 0.2, 0))
 LAYOUT = Layout((Chunk(0, 3, 0, 1),), (("slow", "fast"),), ((4, 4),), "1f1b")
-EVERY_PASS = {Pass(0, micro_batch, kind) for micro_batch in range(8) for kind in PassKind}
+EVERY_PASS = {Pass(0, micro_batch, PassKind.BACKWARD) for micro_batch in range(8)}
 
 
 def run_alone(worker: str, peer: str, pass_seconds: float) -> tuple[Offloader, list[LoadReport]]:
@@ -21,7 +21,7 @@ def run_alone(worker: str, peer: str, pass_seconds: float) -> tuple[Offloader, l
     offloader = Offloader(1, scheduler, speed, [peer], capacity=4)
     while pass_ := scheduler.take(EVERY_PASS):
         reports += offloader.reports_to_send().values()
-        offloader.record(pass_, False, pass_seconds, EVERY_PASS)
+        offloader.record(pass_, False, pass_seconds, lambda: EVERY_PASS)
     return offloader, reports
 
 
@@ -35,3 +35,13 @@ def test_an_offer_that_comes_too_late_is_released(reads_the_offer: bool) -> None
         slow.receive("fast", offer)
     fast.receive("slow", slow.reports_to_send(is_last=not reads_the_offer)["fast"])
     assert fast.has_finished(0) and not fast.reports_to_send() and not slow.reports_to_send(is_last=True)
+
+
+def test_a_micro_batch_that_is_rerouted_to_a_worker_does_not_renew_its_withdrawn_request() -> None:
+    """The peer's sums may be final by then, although its old offer still stands."""
+    (slow, (request,)), (fast, _) = run_alone("slow", "fast", 1.0), run_alone("fast", "slow", 0.1)
+    fast.receive("slow", request)
+    slow.receive("fast", fast.reports_to_send()["slow"])
+    assert not slow.reports_to_send()["fast"].requested
+    slow.receive("fast", LoadReport(1, 0.0, 0.2, 4, frozenset(), (), frozenset({0}), ((0, 0), (0, 2), (0, 4))))
+    assert not slow.reports_to_send() and slow.choose(lambda: EVERY_PASS) is None

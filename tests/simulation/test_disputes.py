@@ -412,7 +412,7 @@ def test_the_history_catches_a_faulty_side_that_is_left_alone(wrong: str, monkey
     elif wrong == "the optimizer's state":
         real = faulty.trainer.model.digests
         # Only the hashes after an update are wrong. `Replica.verify` names its layer states.
-        faulty.trainer.model.digests = lambda *names: (
+        faulty.trainer.model.digests = lambda *names, **_: (
             real(*names) if names else {name: replace(one, state="x") for name, one in real().items()}
         )
     script.wait(10 * DEADLINE)

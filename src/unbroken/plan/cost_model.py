@@ -263,7 +263,7 @@ class CostModel:
         may_run_ahead = 1 < stages == len(sizes) and not (self._local or self._traits.forwards_first)
         run_ahead = _RUN_AHEAD_OPTIONS if may_run_ahead else ()
         for multiple, slowdown in (*run_ahead, *_IN_FLIGHT_OPTIONS):
-            # Running ahead must not take the memory that a repair needs, which can double the micro-batches in flight.
+            # Running ahead must leave as much memory again, for repairs, offloading and checkpoints.
             copies = 2 if (multiple, slowdown) in run_ahead else 1
             if self._fits(candidate, limits := self._limits(later, multiple), copies):
                 return limits, slowdown
