@@ -95,6 +95,9 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [two-way.md](two-way.md) | A two-way pipeline, and orders of passes compared on 64 hosts. |
 | [planner.md](planner.md) | Fitting the cost model that chooses the stages, the cuts and the data-parallel groups. |
 | [unequal-hosts.md](unequal-hosts.md) | Cuts follow each stage's own memory, a small host may stay a spare, and each layer is kept in two racks. |
+| [sites.md](sites.md) | Pricing and measuring the link between sites. |
+| [newcomers-and-churn.md](newcomers-and-churn.md) | When a newcomer stays a spare, what a replaced host costs, and pipelines for large mixed pools. |
+| [first-layout.md](first-layout.md) | Why starts of one job differed in their layout. |
 | [balancing.md](balancing.md) | Moving work off slow workers between steps, and back. |
 | [steady-layouts.md](steady-layouts.md) | Why calm runs changed their layout, and what a new layout must now earn. |
 | [idle-hosts.md](idle-hosts.md) | Designs against waiting on one-core hosts, ranked in a model and tried on 64. |
@@ -211,7 +214,7 @@ The targets of 0.4, each with its figure, its bottleneck and what to try next:
 | 70% of the ideal on cluster-512 | 59% before rerouting, which gains 2 to 4% in a model and 1.6 ± 1.6% on 128 hosts ([rerouting.md](rerouting.md)). | Noise that no report predicts, above all while the last gradients return through seven stages. Then packets. | Race the two-way pipeline at this size. Model idle replicas that repeat the last input gradients. |
 | 1.4 times `bbf2f81a` on llama-12, and 1.2 on local-12 | 1.11 to 1.20, and 1.05 to 1.10, in three pairs ([guards-off-the-critical-path.md](guards-off-the-critical-path.md)). The peers and the ideal were not run. | All that follows the last pass ([one-sweep.md](one-sweep.md)). | Explain why 2 of 18 runs took 80 MiB more, and 3 had a second layout. Time the start on an idle machine, since the preflight has grown. |
 | GPUs | `--device cuda` passes on the stand-in, with tensors lent from device to device, and has never run on a GPU: all requests for one failed ([cuda.md](cuda.md)). | Unknown without a GPU. | `make test-cuda` on a GPU. |
-| Real pools | Unequal memory, `--machine` and `--rack` work ([unequal-hosts.md](unequal-hosts.md)). Of 531 joins of equal memory, 2 gave up a replica and 76 were predicted over 3% slower. |  | Sites and churn. |
+| Real pools | Two sites keep 94% of the speed at 20 Mbit/s ([sites.md](sites.md)), and nine hosts keep 90% under churn ([newcomers-and-churn.md](newcomers-and-churn.md)), in one run each. Large mixed pools have only been planned. | The start of a new host, and the first step of each layout. A lost site costs a restore. | Join in the middle of a long step. Repair a step in a pair that has lost a worker. Price transfers between sites. |
 | No restore for one lost host, and cheap faults with a large state | 100 kills and freezes in two stages of two machines gave 13 undone steps and no restore ([earlier-state.md](earlier-state.md)). With 2 GiB, a join stalls for 1.4 to 2.2 s and a restore takes 4 to 8 s, where a copy takes 0.4 ([cost-of-a-fault.md](cost-of-a-fault.md#with-a-large-state)). | New pages, and building layers that are then overwritten. A frozen partner in an update is awaited until its eviction. | Read a checkpoint while the layers are built. Undo a tie too. Overlap a GPU's copy to the host with the passes. |
 | The user's own module, and a live run | `Job(model=...)` has the speed of a cut by hand, within the noise of 2%, and starts 5 s later for 16 blocks ([whole-modules.md](whole-modules.md)). `save`, `stop`, `drain`, `evaluate` and several held-out sets work, on up to 12 hosts. | Every host, and `plan`, runs the whole module three times in one process. `CausalLM` has its own trial and its own answers for other layers. | Share the outline through the hosts' verdict. Give `CausalLM` the log at the next revision of the arithmetic. |
 | A resume with another future | Not built for `lr_scheduler`, a `Mixture`'s weights or the evaluation. | A checkpoint holds the rate of the next step too, and the table of rates ends at the last. Stored pins of the code include all three. | Accept a stock scheduler whose settings agree up to the step after the last one trained. Pin a form of the code without these fields beside today's. |
@@ -239,7 +242,7 @@ Faults:
 Speed:
 
 - **`unbroken plan` is about 20% too optimistic on separate hosts,** since it times the layers on one host, with no network traffic ([network-price.md](network-price.md)).
-- **Some runs of the Llama on one machine go through 8 to 14 layouts in 26 steps,** and run at as little as 0.66 of the speed of `31758e7`. One of the latest five runs did. We have not found the cause ([one-machine.md](one-machine.md)).
+- **The preflight times a large head up to a half too short,** so a first layout can still be corrected after two steps. The run with 8 to 14 layouts has not recurred ([first-layout.md](first-layout.md)).
 - **On local-12, the planner sometimes picks cuts that are 7 to 9% slower** ([step-overheads.md](step-overheads.md#what-is-left)), and about one join in four costs over half a step ([repair.md](repair.md#on-local-12)).
 
 Measurements that are missing or too noisy:

@@ -10,8 +10,6 @@ We had taken all that for close calls that noise decides. We saved real profiles
 | A tied weight in two stages was priced as two small all-reduces, and as none if the groups had one worker. | Reading the formula. | It is priced as one all-reduce of both groups. |
 | A two-way layout was tried only if one layer had a stage's share of the time. The Llama's head has 23 to 33% in a preflight, and the line was at 25%. | 2 of 20 noisy profiles. | In doubt the layer's weights decide. |
 
-@BENCH@
-
 **What is left.** The head's time relative to a block's is still 2.4 to 4.5 in preflights on a busy machine, and 4.7 in real steps. We guessed at page faults, since workers recycle large tensors' pages and the preflight cannot under its memory limit.
 But those would make the head slower, not faster. The first micro-batch is short, which may matter more. We never saw the run with 8 to 14 layouts again, so its cause is not proved.
 

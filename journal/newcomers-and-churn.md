@@ -7,7 +7,7 @@
 | | joins that left more layers on one worker | predicted over 3% slower, with no holder gained | newcomers left as spares |
 |---|---|---|---|
 | before | 18 | 55 | 0 |
-| now | @JOINS@ |
+| now | 0 | 26, each by under 50 ms | 43 |
 
 We had guessed at rounding, and most were that: 3 to 8%, with fewer micro-batches than workers. But some were 1.3 to 1.7 times slower.
 A stage's in-flight limit counted all later workers, so one more in the last group raised the first stage's need. If that no longer fitted, all limits were halved.
@@ -22,7 +22,11 @@ Nine hosts trained as 3, 4 and 2 because the penalty for a narrow group was capp
 
 Nine real hosts train twelve blocks in three stages, with passes that sleep. Every 20 s a random one is killed, and a new one is started. Each figure is one run of 120 s on a shared machine.
 
-@CHURN@
+| version | share of the calm speed |
+|---|---|
+| `bbf2f81a` | 68%, in the audit |
+| `fd492f3f` | 70%, while other work shared its cores |
+| now | 90% |
 
 **The cause that was the planner's.** After the first loss it cut the model anew for eight hosts, as 3, 2 and 4 workers. It never went back: the 9% to gain were less than its penalties for moving state.
 One of those is for speeds that drift, and it no longer applies when the run has just grown. Together with the penalty for a group of two, every join now restores the best layout.
@@ -51,7 +55,18 @@ Each stage's limit is then known when its layers are chosen. With sites, the pip
 
 These are the cost model's step times for 1,000 workers, 80 blocks of 12 million parameters and 2,048 micro-batches, and processor seconds for a first plan on a busy machine.
 
-@BIG@
+| workers' memory | step before | placed | step now | placed | plan before | now |
+|---|---|---|---|---|---|---|
+| 8 GiB | 238 s | 1,000 | 136 s | 1,000 | 0.17 | 0.12 to 0.22 |
+| 3, 8 or 16 GiB | 225 s | 1,000 | 146 s | 1,000 | 0.42 | 0.31 |
+| anything from 1 to 12 GiB | 438 s | 495 | 142 s | 1,000 | 0.84 | 0.27 to 0.45 |
+| five kinds from 2 to 32 GiB, and 0.7 to 1.5 in speed | 127 s | 775 | 131 s | 1,000 | 0.53 | 0.22 to 0.36 |
+| the same in three sites, at 1 Gbit/s | | | 133 s | 1,000 | | 0.31 to 0.40 |
+
+With a model of larger weights and smaller activations, the last pool still has 145 spares. No such pool has run.
 
 Equal hosts gain too if their memory is tight, since balanced cuts had ignored that the first stages need the most.
 Our first version also ran all the older guesses, and searched again without each site. That took 2 to 4 s for the last row, in the coordinator's loop.
+We tried to delete the older guesses for small pools too. Without them, 105 random pools of up to 20 workers were 7% slower on average, and one four times.
+
+Of 275 random jobs on equal workers, 246 keep their layout, and 17 are predicted to be over 1% faster. Eight are 2 to 6% slower, and have a further holder for it.

@@ -5,7 +5,13 @@ An audit of `bbf2f81a` measured 60% of the one-site speed at 40 ms and 100 Mbit/
 
 **Result.** Eight real hosts in network namespaces, four in each site, trained 1.2 million parameters with passes that sleep. Every step had the reference's bits.
 
-@SITES@
+| link | seconds a step | of the one-site speed | at `bbf2f81a` | MB over the link in a step |
+|---|---|---|---|---|
+| no delay, no `--site` | 1.21 | | | |
+| 40 ms, 100 Mbit/s | 1.29 | 94% | 60% | 0.9 |
+| 40 ms, 20 Mbit/s | 1.29 | 94% | 28% | 0.9 |
+
+Each is one run of 20 s on a shared machine. An earlier pair, while that machine was overloaded, gave 1.52 s at 20 Mbit/s and 1.97 s with no delay.
 
 ## The price
 

@@ -60,8 +60,6 @@ The swap that gives a group a second machine now also gives it a second rack (`p
 A rack with fewer hosts than there are stages cannot be in every group. Its workers then witness the other stages, which needed no new protocol.
 On real processes, three hosts of a second rack joined three of a first. Killing the whole first rack during a step then cost no restore (one run).
 
-A site would be one more field of `WorkerSpec`. Unlike a rack it should keep a group together, so it belongs in the cost model, with a rate for the link.
-
 ## Kubernetes
 
 | option | verdict |
@@ -79,6 +77,7 @@ A Llama of 6.7 billion parameters, with 1,048,576 tokens a step on 64 workers of
 
 ## What is left
 
-- A newcomer whose memory does not matter is planned for as before. In 531 random joins of equal workers, 2 gave up a replica for speed, and 76 were predicted to be over 3% slower.
+[Newcomers and large pools](newcomers-and-churn.md) and [sites](sites.md) came later, and replace the rules and figures above where they differ.
+
 - Workers below 0.3 of the typical speed are still left out even if they are a stage's second replica.
 - A spare is never a witness.

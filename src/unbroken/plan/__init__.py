@@ -1,9 +1,11 @@
 """Decides which worker holds which layers, and in which order it runs its passes. There is no I/O and no PyTorch here.
 
 When workers come, go or change speed, the coordinator turns the job's profile and a `LayoutConfig` into a `Layout`:
-    1. planner.py     proposes candidate layouts (candidate.py, cuts.py, placement.py) and improves the best
+    1. planner.py     proposes candidate layouts (guesses.py, cuts.py, placement.py) and improves the best
                       (local_search.py), with each group on two machines and in two racks (spreading.py)
-       packing.py     says whether workers of unequal memory can form a pipeline; unequal.py proposes layouts for them
+       packing.py     says whether workers of unequal memory can form a pipeline; unequal.py and chain.py propose
+                      layouts for them
+       sites.py       prices the links between sites, and seats each site's workers
     2. cost_model.py  predicts a candidate's step time, from the per-layer time and memory in costs.py
     3. objective.py   adds penalties for risk and for moving state; the lowest total wins
     4. layout.py      the result: model chunks, data-parallel groups and the micro-batch assignment
