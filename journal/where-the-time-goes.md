@@ -86,3 +86,7 @@ So a step is within twice its limit, and half the batch is not. Of the 4.2 s abo
 | they return: ready after 5 to 15 s, and all work two steps later | 1.1 s after the decision | 11.7 s |
 
 No healthy worker was evicted, and no step was restored. The harness, which counts until steps are steady again, gives 3.3 s for the first two together, then 1.4, 5.6 and 2.5 s.
+
+## The second table
+
+The question for about 500 real hosts: what have rerouting, the all-reduce's changes and [computing on](computing-on.md) gained at that size, and is 97% of the speed kept through ten faults?
