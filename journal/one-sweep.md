@@ -40,6 +40,6 @@ A kernel of our own would overlap the arithmetic with the memory, but it would h
 | **local-12's speed** | | **1.03, 1.01, 1.03** | |
 
 The first new run of llama-12 went through three layouts, and peaked at 1,508 MiB against 1,425. We do not know why. The other two took 11 and 20 MiB less than the old.
-local-12's update took 3 ms longer, since few of its tensors have more than one block.
+local-12's update took 3 ms longer. For tensors of one block or less, the sweep then proved slower in one process too, with 16.6 ms against 13.6. So it now begins at two blocks.
 
 **Left.** The update still takes about three times as long as on one core alone. Clearing the sums is a sweep of its own, of 35 ms. Other optimizers get no sweep.

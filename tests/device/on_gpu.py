@@ -40,6 +40,7 @@ from unbroken.plan.schedule import Pass, PassKind
 from unbroken.worker import emergency_files
 from unbroken.worker.attempt import Attempt
 from unbroken.worker.earlier_state import EarlierState
+from unbroken.worker.replica import Numerics, Replica
 
 DEVICE: Any = use_device(Arithmetic(device="cuda"))
 GPU = DEVICE.torch_device
@@ -380,6 +381,9 @@ def test_the_state_from_before_an_update_is_kept_off_the_disk(
     assert {name: emergency_files.hash_of(own) for name, own in by_name.items()} == {
         n: d.state for n, d in digests.items()
     }
+    profile: Any = SimpleNamespace(layer_states=lambda _: model.layer_states)
+    earlier.load_into(Replica(model, profile, Numerics()))
+    assert model.digests() == digests
 
 
 if not IS_REAL:

@@ -29,7 +29,7 @@ _SCALES = "grids"
 """The key of the scales in a checkpoint. It is part of the state hash, so it cannot be renamed."""
 _SCALES_OF_SUMS = "sums"
 _SWITCHED, _STRIDES = ".@requires_grad", ".@strides"
-LARGE_BYTES = 256 << 10
+_LARGE_BYTES = 256 << 10
 """A smaller tensor is not worth sparing a sweep of its memory."""
 
 Place = tuple[int, int]
@@ -298,7 +298,7 @@ def ties_as_built(layer_states: Collection[LayerState]) -> Iterator[None]:
 def _is_large(value: object) -> bool:
     if type(value) is not Tensor or value.layout is not torch.strided:
         return False
-    return value.nbytes >= LARGE_BYTES and value.is_contiguous()
+    return value.nbytes >= _LARGE_BYTES and value.is_contiguous()
 
 
 def hash_states(layer_states: Collection[LayerState], device: Device, trusted: Container[Place] = ()) -> list[Digests]:

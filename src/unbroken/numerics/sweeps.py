@@ -16,11 +16,13 @@ from torch.optim.adam import adam
 from unbroken.device.gradient_sum import GradientReader
 from unbroken.device.host import memory_of
 from unbroken.numerics.digests import running_digest
-from unbroken.numerics.layer_state import LARGE_BYTES, LayerState, Place, place_of
+from unbroken.numerics.layer_state import LayerState, Place, place_of
 from unbroken.torch_private import SHORTCUTS
 
 BLOCK = 1 << 17
 """Elements. It is a multiple of every vector's width, so only a parameter's last block has a remainder."""
+_WORTH_IT = 2 * BLOCK
+"""A smaller parameter is updated faster by `Optimizer.step`."""
 _SETTINGS = ("lr", "weight_decay", "eps", "maximize", "fused", "decoupled_weight_decay")
 _UNUSUAL = ("amsgrad", "foreach", "capturable", "differentiable")
 
@@ -75,13 +77,13 @@ def plan(
     # Several threads would cut a parameter at other places, whose remainders may be rounded otherwise.
     if not (SHORTCUTS and update and update.graph is None and torch.get_num_threads() == 1):
         return
-    large = [p for group in update.groups() for p in group["params"] if p.nbytes >= LARGE_BYTES]
+    large = [p for group in update.groups() for p in group["params"] if p.numel() >= _WORTH_IT]
     if not large or len(set(large)) < len(large):  # Two optimizers must take their turns.
         return
     for optimizer in (one for one in update.optimizers if type(one) in (torch.optim.Adam, torch.optim.AdamW)):
         for group in (group for group in optimizer.param_groups if not any(map(group.get, _UNUSUAL))):
             for parameter in group["params"]:
-                if parameter.nbytes < LARGE_BYTES or not (state := optimizer.state.get(parameter)):
+                if parameter.numel() < _WORTH_IT or not (state := optimizer.state.get(parameter)):
                     continue
                 tensors = parameter.detach(), state["exp_avg"], state["exp_avg_sq"]
                 is_plain = all(_is_plain(tensor) and place_of(tensor) in layer_state.hashes for tensor in tensors)
