@@ -57,3 +57,18 @@ def test_a_wrong_loss_of_an_attempt_that_a_tie_has_discarded(first_attempt: str)
         Evidence("b", 1, FIRST + 1, RIGHT, RIGHT, {}, {0: (0.0, 1)}),
     ]
     assert any(EvidenceCheck(run, events, {1: step}).check(evidence)) == (first_attempt != "tied")
+
+
+@pytest.mark.parametrize("was_corrupt", ["earlier", "in this update"])
+def test_a_worker_that_was_once_corrupt_vouches_for_later_updates(was_corrupt: str) -> None:
+    """The other is outvoted for its optimizer's state. Its weights are right."""
+    run = Mock(layer_states=("0",), job=Mock(order=Mock(micro_batch=1, micro_batches_of=lambda _: 1)))
+    step = Stepped(0.0, 1, 0.0, 0.0, 1, model_hash(RIGHT), 0.0)
+    corrupt, outvoted = (Mock(Evicted, worker=w, for_corruption=True, outvoted=w == "b") for w in "ab")
+    events = [layout(FIRST), layout(FIRST + 1), outvoted, step, layout(FIRST + 2)]
+    events.insert(1 if was_corrupt == "earlier" else 2, corrupt)
+    evidence = [
+        Evidence("a", 1, FIRST + 1, RIGHT, RIGHT, {}, {}),
+        Evidence("b", 1, FIRST + 1, RIGHT, {"0": Digests("right", "wrong")}, {}, {}),
+    ]
+    assert any(EvidenceCheck(run, events, {1: step}).check(evidence)) == (was_corrupt != "earlier")

@@ -53,6 +53,16 @@ def _reported_updates(events: Sequence[Event]) -> Iterator[tuple[int, int]]:
             yield coordinator_of(generation), event.step
 
 
+def _readmissions(events: Sequence[Event]) -> Iterator[tuple[str, int]]:
+    """The (worker, generation) of each place that a worker got after its last eviction for corruption."""
+    evicted_later: set[str] = set()
+    for event in reversed(events):
+        if isinstance(event, Evicted) and event.for_corruption:
+            evicted_later.add(event.worker)
+        elif isinstance(event, LaidOut):
+            yield from ((worker.id, event.generation) for worker in event.workers if worker.id not in evicted_later)
+
+
 def _outvoted_for_good(events: Sequence[Event]) -> Iterator[tuple[str, int]]:
     """The (worker, generation) of each state that the replicas' hashes rejected, unless a restore followed.
 
@@ -87,6 +97,7 @@ class EvidenceCheck:
         layouts = [event for event in events if isinstance(event, LaidOut)]
         self._layouts = {e.generation: {worker.id: worker.layers for worker in e.workers} for e in layouts}
         self._corrupt = {e.worker for e in events if isinstance(e, Evicted) and e.for_corruption}
+        self._readmitted = {place for place in _readmissions(events) if place[0] in self._corrupt}
         self._rejected = set(_rejected_updates(events))
         self._repeated = set(_repeated_updates(events))
         self._reported = set(_reported_updates(events))
@@ -103,7 +114,11 @@ class EvidenceCheck:
                 continue
             continues = following and (following.worker, following.generation) == (record.worker, record.generation)
             # A corrupt worker's last update may be the one for which it was evicted.
-            if continues or record.worker not in self._corrupt:
+            if (
+                continues
+                or record.worker not in self._corrupt
+                or (record.worker, record.generation) in self._readmitted
+            ):
                 if continues or self._was_reported(record):
                     yield from self._take_hashes(record)
                 else:
