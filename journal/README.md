@@ -26,6 +26,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [unpinned.md](unpinned.md) | Data that cannot be pinned, and a start that cannot compare, are refused unless the job declares it. |
 | [one-arithmetic.md](one-arithmetic.md) | Only the newest arithmetic is kept. An older run resumes with its bits, or goes on as a fork. |
 | [own-names.md](own-names.md) | A recipe gets the names of the uncut model, and checkpoints keep theirs. |
+| [whole-modules.md](whole-modules.md) | An ordinary module is cut by replaying its own `forward` from a log, and its routers can count. |
 | [whole-sources.md](whole-sources.md) | A pretrained model gets every tensor of its source, or is refused. |
 | [huggingface.md](huggingface.md) | Each layer of a Hugging Face decoder runs its part of the model's own `forward`. |
 | [held-out-sets.md](held-out-sets.md) | Several held-out sets are one evaluation inside, and several events outside. |
@@ -54,6 +55,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [bad-machines.md](bad-machines.md) | Telling a bad machine from a bad job, in recomputed steps and in ties. |
 | [repair.md](repair.md) | After a fault, only the lost micro-batches are recomputed, and new workers catch up in the background. |
 | [earlier-state.md](earlier-state.md) | Workers copy their state only where a stage has fewer than three parties, and undo an update that has lost its witness. |
+| [one-sweep.md](one-sweep.md) | Large parameters are checked, updated and hashed block by block, and each hash covers only what is about to be read. |
 | [cost-of-a-fault.md](cost-of-a-fault.md) | A fault's aftermath cost more than its repair. Newcomers now join within a step, and nobody waits for another's load. |
 | [failure-detection.md](failure-detection.md) | Telling dead, stuck and cut-off workers from slow ones. |
 | [call-timeout.md](call-timeout.md) | A call into the user's code may outlast the deadline, and a hang is still noticed. |
@@ -97,7 +99,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [steady-layouts.md](steady-layouts.md) | Why calm runs changed their layout, and what a new layout must now earn. |
 | [idle-hosts.md](idle-hosts.md) | Designs against waiting on one-core hosts, ranked in a model and tried on 64. |
 | [offloading.md](offloading.md) | Balancing within a step, by handing backward passes to peer replicas. |
-| [rerouting.md](rerouting.md) | Deciding during the step who runs a micro-batch: five designs, an oracle, and 128 hosts. |
+| [rerouting.md](rerouting.md) | Deciding during the step who runs a micro-batch: the designs, an oracle, and 128 hosts. |
 
 ## Communication
 
@@ -206,11 +208,12 @@ The targets of 0.4, each with its figure, its bottleneck and what to try next:
 |---|---|---|---|
 | A start on 500 hosts within 60 s | 57 to 59 s in three runs on 497, with no eviction ([bounded-load.md](bounded-load.md)). Four later changes have not run on real hosts, and the hashes were not compared with `bbf2f81a`'s. | Preflights of up to 30 s, and step 1, which is computed twice. | `make storm-scale`, which has not run in full. Then 1,000 hosts. |
 | A failover in 2 s, and an eighth of the hosts in 3 s | About 1.5 and 2.5 s, in one run each. A lone return now costs a quiesce of 1.3 s, which may endanger the 97% through ten faults. | Each relay's host sends a successor its whole table. If nearly all relays die at once, healthy workers are evicted. | Ten faults on real hosts. |
-| 70% of the ideal on cluster-512 | Not begun. `bbf2f81a` has 57%. | The slowest worker, the all-reduce's tail, and packets. | Choose during the step who runs each micro-batch. |
-| 1.4 times `bbf2f81a` on llama-12, and 1.2 on local-12 | 1.11 to 1.20, and 1.05 to 1.10, in three pairs ([guards-off-the-critical-path.md](guards-off-the-critical-path.md)). The peers and the ideal were not run. | The state's copy before each update, which a background copy did not cure, and all that follows the last pass. | Write the copy in the same sweep as the hash. Explain why 2 of 18 runs took 80 MiB more, and 3 had a second layout. Time the start on an idle machine, since the preflight has grown. |
+| 70% of the ideal on cluster-512 | 59% before rerouting, which gains 2 to 4% in a model and 1.6 ± 1.6% on 128 hosts ([rerouting.md](rerouting.md)). | Noise that no report predicts, above all while the last gradients return through seven stages. Then packets. | Race the two-way pipeline at this size. Model idle replicas that repeat the last input gradients. |
+| 1.4 times `bbf2f81a` on llama-12, and 1.2 on local-12 | 1.11 to 1.20, and 1.05 to 1.10, in three pairs ([guards-off-the-critical-path.md](guards-off-the-critical-path.md)). The peers and the ideal were not run. | All that follows the last pass ([one-sweep.md](one-sweep.md)). | Explain why 2 of 18 runs took 80 MiB more, and 3 had a second layout. Time the start on an idle machine, since the preflight has grown. |
 | GPUs | `--device cuda` passes on the stand-in, with tensors lent from device to device, and has never run on a GPU: all requests for one failed ([cuda.md](cuda.md)). | Unknown without a GPU. | `make test-cuda` on a GPU. |
-| Real pools | Unequal memory, `--machine` and `--rack` work ([unequal-hosts.md](unequal-hosts.md)). Of 531 joins of equal memory, 2 gave up a replica and 76 were predicted over 3% slower. | One loss in a group of two can still cost a restore. | Repeat that update on another machine. Then sites and churn. |
-| The user's own module, and a live run | `save`, `stop`, `drain`, `evaluate` and several held-out sets work, on up to 12 hosts. | | `Job(model=...)`, on `numerics/own_names.py`. Buffers of `accumulate` must be exempt in `agent/init_from/buffers.py`. |
+| Real pools | Unequal memory, `--machine` and `--rack` work ([unequal-hosts.md](unequal-hosts.md)). Of 531 joins of equal memory, 2 gave up a replica and 76 were predicted over 3% slower. |  | Sites and churn. |
+| No restore for one lost host, and cheap faults with a large state | 100 kills and freezes in two stages of two machines gave 13 undone steps and no restore ([earlier-state.md](earlier-state.md)). With 2 GiB, a join stalls for 1.4 to 2.2 s and a restore takes 4 to 8 s, where a copy takes 0.4 ([cost-of-a-fault.md](cost-of-a-fault.md#with-a-large-state)). | New pages, and building layers that are then overwritten. A frozen partner in an update is awaited until its eviction. | Read a checkpoint while the layers are built. Undo a tie too. Overlap a GPU's copy to the host with the passes. |
+| The user's own module, and a live run | `Job(model=...)` has the speed of a cut by hand, within the noise of 2%, and starts 5 s later for 16 blocks ([whole-modules.md](whole-modules.md)). `save`, `stop`, `drain`, `evaluate` and several held-out sets work, on up to 12 hosts. | Every host, and `plan`, runs the whole module three times in one process. `CausalLM` has its own trial and its own answers for other layers. | Share the outline through the hosts' verdict. Give `CausalLM` the log at the next revision of the arithmetic. |
 | A resume with another future | Not built for `lr_scheduler`, a `Mixture`'s weights or the evaluation. | A checkpoint holds the rate of the next step too, and the table of rates ends at the last. Stored pins of the code include all three. | Accept a stock scheduler whose settings agree up to the step after the last one trained. Pin a form of the code without these fields beside today's. |
 | Steady tests | The gate, declared times and `make quick` exist ([steady-tests.md](steady-tests.md)). The three passes in a row, one beside 16 busy processes, have not run. | The failure detector keeps the real clock. | Run `make record` on an idle machine. |
 | src/ below 74,000 lines | 75,900. | The rules for forks and passes added more than they replaced. | Delete the watchers or the ties' special cases, and have one mechanism for counts. |
@@ -251,4 +254,4 @@ On one machine the bottleneck is Python's overhead, in many small pieces ([cheap
 
 On many hosts, passes take 1.3 times as long as in a plain loop, mostly because [the network uses the same core](network-price.md).
 A fifth of a step on cluster-64 is waiting for hosts whose speed has just changed. Half of a step on short-64 is waiting: for the pipeline to fill and drain, and for the first stages'
-all-reduce, which no computation overlaps ([two-way.md](two-way.md)). We would next try routing forward passes by load ([idle-hosts.md](idle-hosts.md#what-is-left)).
+all-reduce, which no computation overlaps ([two-way.md](two-way.md)). Routing by load gains only a few per cent ([rerouting.md](rerouting.md#what-stands-in-the-way)).

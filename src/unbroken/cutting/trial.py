@@ -11,11 +11,12 @@ import torch
 from torch import Tensor, nn
 
 from unbroken.cutting.attributes import assignable, changed, noting_reads, snapshot
+from unbroken.cutting.calls import Anatomy, Call, Observer, names_for
 from unbroken.cutting.hollow import Hollow
 from unbroken.cutting.outline import Layer, Outline
 from unbroken.cutting.piece import model_arguments
 from unbroken.cutting.replay import INPUT, OWN_RANDOMNESS, key_of, other_generators
-from unbroken.cutting.shell import Anatomy, Call, Shell, ancestors, cannot_cut, line_in, names_for, place
+from unbroken.cutting.shell import ancestors, cannot_cut, line_in, place
 from unbroken.cutting.values import tensors_in
 from unbroken.device.host import tensor_digest
 from unbroken.numerics.after_step import has_after_step
@@ -53,7 +54,7 @@ def _is_unit(module: nn.Module) -> bool:
     return bool(list(module.parameters())) or has_after_step(module) or has_backward_hooks(module)
 
 
-class Trial(Shell):
+class Trial(Observer):
     sees_into_units = True
 
     def __init__(self, hollow: Hollow, anatomy: Anatomy, blocks: Sequence[str], seed: Callable[[int], None]) -> None:
@@ -84,7 +85,7 @@ class Trial(Shell):
         self.values.describe((args, kwargs), names_for(INPUT), ())
         self._generators = other_generators()
         with torch.autograd.graph.saved_tensors_hooks(self._save, self._load), noting_reads(self._note_read):
-            output = self._run_forward(args, kwargs)
+            output = self.run_model(args, kwargs)
         code = inspect.unwrap(type(self.anatomy.model).forward).__code__
         end = self._begin("", f"{code.co_filename}, line {code.co_firstlineno}:\n    def forward", False, None)
         self._use(end, tensors_in(output))
@@ -257,17 +258,22 @@ class Trial(Shell):
             read = {path for path in paths if self._was_read(path) or (unit, path) in used}
             left[unit] = tuple(path for path in paths if path in read or path in outline.left.get(unit, ()))
             hidden[unit] = tuple(path for path in paths if path not in left[unit])
+
+        def maker_and_name(in_trial: str) -> tuple[int, str]:
+            number, _, rest = in_trial.partition("/")
+            maker, key = (0, INPUT) if number == INPUT else keys[int(number)]
+            return maker, f"{key}/{rest}"
+
         for (user, _), seen in zip(keys, self.calls, strict=True):
-            for name in seen.values:
-                number, _, rest = name.partition("/")
-                maker, key = (0, INPUT) if number == INPUT else keys[int(number)]
+            for maker, name in map(maker_and_name, seen.values):
                 for layer in range(maker, user):
-                    crossing[layer].add(f"{key}/{rest}")
+                    crossing[layer].add(name)
+        known = outline.seen.union(maker_and_name(name)[1] for name in self.values.by_name)
         layers = (
             msgspec.structs.replace(one, **{field: frozenset(names)})
             for one, names in zip(outline.layers, crossing, strict=True)
         )
-        return msgspec.structs.replace(outline, layers=tuple(layers), left=left, hidden=hidden)
+        return msgspec.structs.replace(outline, layers=tuple(layers), left=left, hidden=hidden, seen=known)
 
     def _was_read(self, path: str) -> bool:
         module, name = place(self.anatomy.model, path)

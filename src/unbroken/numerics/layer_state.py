@@ -29,7 +29,7 @@ _SCALES = "grids"
 """The key of the scales in a checkpoint. It is part of the state hash, so it cannot be renamed."""
 _SCALES_OF_SUMS = "sums"
 _SWITCHED, _STRIDES = ".@requires_grad", ".@strides"
-LARGE_BYTES = 256 << 10
+_LARGE_BYTES = 256 << 10
 """A smaller tensor is not worth sparing a sweep of its memory."""
 
 Place = tuple[int, int]
@@ -216,6 +216,16 @@ class LayerState:
         trained = {trainable.name for trainable in self.trainables}
         return {name: tensor for name, tensor in self._weights().items() if name not in trained and is_block(tensor)}
 
+    def variables(self) -> State:
+        """The large trained weights and tensors of PyTorch's optimizers. The same goes for them as for `constants`."""
+        if self.has_own_optimizer:
+            return {}
+        places = self.hidden_from_passes() | {place_of(trainable.parameter) for trainable in self.trainables}
+        state = self._weights()
+        if self.update:
+            self.update.record(state)
+        return {name: tensor for name, tensor in state.items() if _is_large(tensor) and place_of(tensor) in places}
+
     def load_weights(self, state: State) -> None:
         strides = state.get(self._json_name + _STRIDES)
         self._lay_out({} if strides is None else dict(read_json(strides)))
@@ -288,7 +298,7 @@ def ties_as_built(layer_states: Collection[LayerState]) -> Iterator[None]:
 def _is_large(value: object) -> bool:
     if type(value) is not Tensor or value.layout is not torch.strided:
         return False
-    return value.nbytes >= LARGE_BYTES and value.is_contiguous()
+    return value.nbytes >= _LARGE_BYTES and value.is_contiguous()
 
 
 def hash_states(layer_states: Collection[LayerState], device: Device, trusted: Container[Place] = ()) -> list[Digests]:
