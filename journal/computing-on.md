@@ -11,6 +11,7 @@ If learners are only added to the layout, the `Quiesce` at the end of a step now
 The coordinator judges the hashes as in any quiesce. If all is as forecast, its `Assign` adopts what was begun. Otherwise it quiesces again and forbids a repair, so those passes are dropped.
 That is as safe as any step, which also begins before the replicas have agreed on the last update. The newcomer alone waits for the `Assign`, so it still loads only an agreed state.
 The quiesce had also been the barrier after which all were in the new generation, so the transport now keeps messages that are one generation ahead. In a large run, a newcomer always catches up as a learner.
+It used to get its snapshot only once it was worth a quiesce. In the second run on 497 hosts that cost late hosts a step, so it now gets one at once: among 260 simulated hosts, a lone one works after 11 s and not 24.
 
 | option | why not |
 |---|---|

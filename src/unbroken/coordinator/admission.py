@@ -43,10 +43,8 @@ class Admission:
         self._direct: set[str] = set()
         """Newcomers that cannot catch up as learners, or need not. The next quiesce takes them in directly."""
         self._ready_since: dict[str, float] = {}
-        self._was_due = False
-        """Whether the ready newcomers were worth a quiesce at the end of the last step."""
         self._is_batch_closed = False
-        """Whether they wait only for snapshots that are under way. More snapshots could make them wait for ever."""
+        """Whether ready newcomers wait only for snapshots that are under way. More could make them wait for ever."""
         self._passed_over: Set[str] = set()
         """The outsiders at the end of the last step."""
 
@@ -72,12 +70,11 @@ class Admission:
             self._direct |= {w for w in newcomers if replayable[w] and self._has_most(replayable[w], future, w)}
         self._add_learners(newcomers - self._direct, future, step, generation)
 
-    def start_snapshots(self, members: int, state: m.StateHashes, history: m.RecentHistory, generation: int) -> None:
-        """Call this while the members compute the step after `state`. Learners that will soon join are sent that."""
-        catch_up = self._catch_up
-        if self._is_batch_closed or not (self._was_due or _pays_back(len(catch_up.learners), members)):
+    def start_snapshots(self, state: m.StateHashes, history: m.RecentHistory, generation: int) -> None:
+        """Call this while the members compute the step after `state`. Learners with built layers are sent that."""
+        if self._is_batch_closed:
             return
-        for learner, command in catch_up.start_snapshots(state, history):
+        for learner, command in self._catch_up.start_snapshots(state, history):
             self._out.send([learner.id], command)
             self._out.send(set(learner.senders.values()), m.Feed(generation, learner))
 
@@ -92,7 +89,7 @@ class Admission:
         proposed = balancer.proposal.workers if balancer.proposal else ()
         ready = (outsiders - coming) & {*self._direct, *catch_up.learners, *proposed}
         due = self._batch_is_due(ready, coming, len(members)) or balancer.wants_new_layout
-        self._was_due, self._is_batch_closed, self._passed_over = due, due and bool(lagging and ready), outsiders
+        self._is_batch_closed, self._passed_over = due and bool(lagging and ready), outsiders
         if balancer.must_mix or ((due or fed) and self._direct & outsiders):
             return True
         # A quiesce would set back the learners that are not ready, and their joining brings one anyway.
@@ -120,7 +117,7 @@ class Admission:
         """A quiesce begins, which ends all learning. Returns the newcomers that take part in it."""
         admitted = self._catch_up.end_generation(step) | self._direct
         self._direct = set()
-        self.learners_joining = self._was_due = self._is_batch_closed = False
+        self.learners_joining = self._is_batch_closed = False
         return admitted & self._outsiders(members)
 
     def _outsiders(self, members: Set[str]) -> set[str]:

@@ -315,10 +315,10 @@ class CommitProtocol:
 
     def feed_learners(self) -> None:
         """Starts the learners' snapshots, if all members hold the agreed state and compute the next step from it."""
-        decision, members = self.round.decision, len(self.round.members)
+        decision = self.round.decision
         is_agreed = decision is None or decision.result.step == self.state.step
         if self.catch_up.learners and self.round.phase is Phase.COMPUTING and is_agreed:
-            self.admission.start_snapshots(members, self.state, self.log.unrecorded(), self.round.generation)
+            self.admission.start_snapshots(self.state, self.log.unrecorded(), self.round.generation)
 
     def _after_update(self) -> None:
         """Every member has applied the decision. The step is agreed if their hashes match."""
