@@ -19,7 +19,7 @@ from unbroken.coordinator.membership import Membership
 from unbroken.events import Process
 from unbroken.numerics.data_order import DataOrder
 from unbroken.plan.layout import Layout, LayoutConfig
-from unbroken.plan.offload import SpeedEstimator
+from unbroken.plan.pace import SpeedEstimator
 from unbroken.preflight.profile import Cost, JobProfile, LayerProfile
 
 

@@ -15,7 +15,8 @@ from unbroken.numerics.step_result import StepStats
 from unbroken.plan import butterfly
 from unbroken.plan.costs import Costs
 from unbroken.plan.layout import Layout
-from unbroken.plan.offload import Offloader, SpeedEstimator, adjacent_peers, offload_peers
+from unbroken.plan.offload import Offloader, adjacent_peers, offload_peers
+from unbroken.plan.pace import SpeedEstimator
 from unbroken.plan.schedule import Pass, PassKind, successor
 from unbroken.plan.scheduler import PassScheduler, Queues, pass_queues
 from unbroken.preflight.profile import JobProfile

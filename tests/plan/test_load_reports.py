@@ -4,7 +4,8 @@ import pytest
 
 from tests.plan.modelled_run import gpt
 from unbroken.plan.layout import Chunk, Layout
-from unbroken.plan.offload import LoadReport, Offloader, SpeedEstimator
+from unbroken.plan.offload import LoadReport, Offloader
+from unbroken.plan.pace import SpeedEstimator
 from unbroken.plan.schedule import Pass, PassKind
 from unbroken.plan.scheduler import PassScheduler, pass_queues
 
@@ -43,5 +44,6 @@ def test_a_micro_batch_that_is_rerouted_to_a_worker_does_not_renew_its_withdrawn
     fast.receive("slow", request)
     slow.receive("fast", fast.reports_to_send()["slow"])
     assert not slow.reports_to_send()["fast"].requested
-    slow.receive("fast", LoadReport(1, 0.0, 0.2, 4, frozenset(), (), frozenset({0}), ((0, 0), (0, 2), (0, 4))))
+    rerouted = (0, 1, True), (0, 3, True), (0, 5, True)
+    slow.receive("fast", LoadReport(1, 0.0, 0.2, 4, frozenset(), rerouted, frozenset({0})))
     assert not slow.reports_to_send() and slow.choose(lambda: EVERY_PASS) is None

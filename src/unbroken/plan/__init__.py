@@ -11,7 +11,7 @@ When workers come, go or change speed, the coordinator turns the job's profile a
 In every step, each worker follows the layout with:
     schedule.py       what distinguishes GPipe, 1F1B, interleaved, zero bubble and bidirectional; add a schedule here
     scheduler.py      picks the next forward or backward pass
-    offload.py        moves micro-batches from a slow worker to a peer replica
+    offload.py        moves micro-batches from a slow worker to a peer replica, judged by the speed in pace.py
     butterfly.py      says who sends which slice to whom in the all-reduce
 
 `unbroken plan` prints a forecast of a whole run (forecast.py), also for a model or hardware in a file (description.py).

@@ -24,9 +24,9 @@ import msgspec
 
 from unbroken.plan.butterfly import hops
 from unbroken.plan.layout import BESIDE, Layout, Routes
-from unbroken.plan.schedule import TRAITS, Pass, PassKind
+from unbroken.plan.pace import SpeedEstimator
+from unbroken.plan.schedule import TRAITS, Pass
 from unbroken.plan.scheduler import PassScheduler
-from unbroken.preflight.profile import JobProfile
 
 _OFFLOAD_IMBALANCE, _REROUTE_IMBALANCE = 1.3, 1.1
 """A sender must have this many times its peer's work left, since speeds do not last. An offload also wastes a pass."""
@@ -36,13 +36,9 @@ _MIN_SECONDS = 0.02
 """A smaller gain is not worth a message."""
 _TOLERANCE = 0.25
 """A helper reports again when its last report is off by this share of its work left. A worker that asks, by twice."""
-_LATE_FACTOR, _MIN_PROGRESS = 1.03, 0.1
-"""A worker asks for help if its passes will take this many times their usual time, once this share of them is done."""
+_LATE_FACTOR = 1.03
+"""A worker asks for help if its passes will take this many times their usual time."""
 _PEERS_ASKED_AT_ONCE = 8
-_AVERAGING_SHARE = 0.5
-"""A worker's speed is averaged over this share of a step's work. With less, work goes to whoever was just lucky."""
-_RECENT_WEIGHT, _LAST_STEP_WEIGHT = 0.7, 0.35
-"""The weight of that average against the worker's usual speed, and the weight of each new step in its usual speed."""
 
 
 Arrived = Callable[[], Collection[Pass]]
@@ -59,15 +55,13 @@ class LoadReport(msgspec.Struct, frozen=True, array_like=True):
     micro_batch_seconds: float | None
     """What the worker needs for one micro-batch in all of its chunks. None before its first pass."""
     capacity: int
-    """How many offloaded micro-batches from each peer the worker has memory for, in this step."""
+    """How many micro-batches from each peer the worker has memory for, in this step."""
     requested: frozenset[int]
-    """The chunks of which the worker may still offload micro-batches to this peer."""
-    offloaded: tuple[tuple[int, int], ...]
-    """The (chunk, micro-batch) pairs that the worker has offloaded to this peer since its last report."""
+    """The chunks of which the worker may still move micro-batches to this peer."""
+    moved: tuple[tuple[int, int, bool], ...]
+    """What the worker has given this peer since its last report: the chunk, the micro-batch and `Move.is_reroute`."""
     offered: frozenset[int]
     """The chunks of which the worker accepts micro-batches from this peer."""
-    rerouted: tuple[tuple[int, int], ...] = ()
-    """Like `offloaded`."""
 
 
 class Move(NamedTuple):
@@ -93,53 +87,6 @@ def offload_peers(layout: Layout, worker: str) -> list[str]:
     return sorted(row.union(adjacent_peers(layout, worker)))
 
 
-class SpeedEstimator:
-    """A moving average of one worker's speed. "Work" is measured in the seconds that the job's profile predicts."""
-
-    def __init__(self, profile: JobProfile, layout: Layout, stage: int) -> None:
-        self._work: dict[int, tuple[float, ...]] = {}
-        """By chunk, the work of each `PassKind`."""
-        for index, chunk in enumerate(layout.chunks):
-            if chunk.stage == stage:
-                costs = [(x.forward, x.backward, x.deferrable) for x in profile.layers[chunk.start : chunk.stop]]
-                self._work[index] = tuple(map(math.fsum, zip(*costs, strict=True)))
-        self.micro_batch_work = sum(map(self.chunk_work, self._work)) or 1e-9
-        self.mean_chunk_work = self.micro_batch_work / len(self._work)
-        forward_share = sum(work[PassKind.FORWARD] for work in self._work.values()) / self.micro_batch_work
-        # GPipe runs all forward passes first, and a micro-batch that has reached the loss cannot be offloaded.
-        self.min_progress = _MIN_PROGRESS * (forward_share if TRAITS[layout.schedule].forwards_first else 1)
-        """The share of a step's work that the worker does before it may ask for help."""
-        replicas = len(layout.dp_groups[stage])
-        self._horizon = _AVERAGING_SHARE * self.micro_batch_work * profile.order.micro_batches / replicas
-        self._recent_seconds = self._recent_work = self._usual_slowdown = 0.0
-        self.slowdown = 0.0
-        """The real seconds to expect for each second of work. 0 before the first pass."""
-        self.usual_seconds = 0.0
-        """What the passes of a step have taken lately. Quotas make this about the same for all peer replicas."""
-
-    def chunk_work(self, chunk: int) -> float:
-        """The work of one micro-batch in a chunk, forward and backward."""
-        return self._work[chunk][PassKind.FORWARD] + self._work[chunk][PassKind.BACKWARD]
-
-    def work_left(self, scheduler: PassScheduler) -> float:
-        counts = (zip(scheduler.passes_left(chunk), work, strict=True) for chunk, work in self._work.items())
-        return sum(count * work for by_kind in counts for count, work in by_kind)
-
-    def record(self, pass_: Pass, split: bool, seconds: float) -> float:
-        """Adds a finished pass to the average, and returns its work."""
-        work = self._work[pass_.chunk][pass_.kind] - split * self._work[pass_.chunk][PassKind.WEIGHTS]
-        decay = math.exp(-work / self._horizon)
-        self._recent_seconds = self._recent_seconds * decay + seconds
-        self._recent_work = self._recent_work * decay + work
-        recent = self._recent_seconds / self._recent_work if self._recent_work else 0.0
-        self.slowdown = _RECENT_WEIGHT * recent + (1 - _RECENT_WEIGHT) * (self._usual_slowdown or recent)
-        return work
-
-    def record_step(self, slowdown: float) -> None:
-        before = self._usual_slowdown or slowdown
-        self._usual_slowdown = before + _LAST_STEP_WEIGHT * (slowdown - before)
-
-
 _NO_REPORT = LoadReport(0, math.inf, None, 0, frozenset(), (), frozenset())
 
 
@@ -154,10 +101,9 @@ class _Peer:
     sent_at: float = 0.0
     """For how many seconds this worker's passes had run at those reports."""
     is_asked: bool = False
-    # The micro-batches offloaded to the peer: their number, and those that no report has announced yet.
+    # The micro-batches moved to the peer: their number, and those that no report has announced yet.
     offloads: int = 0
-    unreported: tuple[tuple[int, int], ...] = ()
-    unreported_reroutes: tuple[tuple[int, int], ...] = ()
+    unreported: tuple[tuple[int, int, bool], ...] = ()
 
     def is_willing(self) -> bool:
         return bool(self.heard.offered and self.heard.micro_batch_seconds and self.offloads < self.heard.capacity)
@@ -225,13 +171,12 @@ class Offloader:
             request = self._backlog if peer.is_asked else _NO_REPORT.requested
             offering = self._should_offer(name, left, tolerance)
             requesting = peer.sent.requested if is_last else self._should_request(peer, request, left - 2 * tolerance)
-            if offering or requesting or peer.unreported or peer.unreported_reroutes:
+            if offering or requesting or peer.unreported:
                 offer = peer.sent.offered | (peer.heard.requested - self._final_chunks if offering else frozenset())
-                moved = peer.unreported, offer, peer.unreported_reroutes
-                reports[name] = peer.sent = LoadReport(
-                    self._seq, left, micro_batch_seconds, self._capacity, request, *moved
+                peer.sent = LoadReport(
+                    self._seq, left, micro_batch_seconds, self._capacity, request, peer.unreported, offer
                 )
-                peer.unreported, peer.unreported_reroutes, peer.sent_at = (), (), self._seconds
+                reports[name], peer.unreported, peer.sent_at = peer.sent, (), self._seconds
         return reports
 
     def receive(self, name: str, report: LoadReport) -> None:
@@ -239,13 +184,14 @@ class Offloader:
         if report.seq == self._seq:
             peer = self._involved[name] = self._peers[name]
             peer.heard, peer.heard_at = report, self._seconds
-            for chunk, micro_batch in report.offloaded:
-                self.senders[chunk, micro_batch] = name
-                self._scheduler.add_offloaded(chunk, micro_batch)
-            for chunk, micro_batch in report.rerouted:
-                self.rerouted_from[chunk, micro_batch] = name
-                self._scheduler.add_rerouted(chunk, micro_batch)
-            self._work_left += sum(self._speed.chunk_work(chunk) for chunk, _ in report.offloaded + report.rerouted)
+            for chunk, micro_batch, is_reroute in report.moved:
+                if is_reroute:
+                    self.rerouted_from[chunk, micro_batch] = name
+                    self._scheduler.add_rerouted(chunk, micro_batch)
+                else:
+                    self.senders[chunk, micro_batch] = name
+                    self._scheduler.add_offloaded(chunk, micro_batch)
+                self._work_left += self._speed.chunk_work(chunk)
 
     def choose(self, arrived: Arrived) -> Move | None:
         """A micro-batch that is worth moving to a peer now."""
@@ -259,19 +205,22 @@ class Offloader:
             return self._best_move(self._scheduler.offloadable(arrived())[::-1], leads, is_reroute=False)
         return None
 
-    def offload(self, name: str, pass_: Pass) -> None:
-        """Gives a micro-batch to a peer, which learns of that from the next load report."""
-        self._give(name, pass_).unreported += (pass_[:2],)
-
-    def reroute(self, name: str, forward: Pass) -> None:
-        self._give(name, forward).unreported_reroutes += (forward[:2],)
+    def give(self, move: Move) -> None:
+        """The peer learns of the micro-batch from the next load report."""
+        name, pass_, is_reroute = move
+        self._scheduler.remove(pass_)
+        self._work_left, peer = self._speed.work_left(self._scheduler), self._peers[name]
+        peer_left = self._left_by_now(peer.heard, peer.heard_at) + self._seconds_on(name, pass_)
+        peer.heard, peer.heard_at = msgspec.structs.replace(peer.heard, seconds_left=peer_left), self._seconds
+        peer.offloads += 1
+        peer.unreported += ((pass_.chunk, pass_.micro_batch, is_reroute),)
 
     def sender_of(self, pass_: Pass) -> str | None:
         """The peer on whose behalf this worker runs the pass. None for its own micro-batches."""
         return self.senders.get((pass_.chunk, pass_.micro_batch))
 
     def has_finished(self, chunk: int) -> bool:
-        """Whether the chunk's gradient sums are final: no pass is left, and no peer can still offload one."""
+        """Whether the chunk's gradient sums are final: no pass is left, and no peer can still add one."""
         done = chunk not in self._final_chunks and self._scheduler.has_finished(chunk)
         if done and not any(chunk in peer.heard.requested & peer.sent.offered for peer in self._involved.values()):
             self._final_chunks.add(chunk)
@@ -291,26 +240,20 @@ class Offloader:
 
     def _best_move(self, passes: Sequence[Pass], leads: dict[str, float], is_reroute: bool) -> Move | None:
         """Considers only the first of the `passes` that some peer accepts."""
-        margin, routes = _REROUTE_MARGIN if is_reroute else _OFFLOAD_MARGIN, self._two_way_routes
+        margin = _REROUTE_MARGIN if is_reroute else _OFFLOAD_MARGIN
         for pass_ in passes:
+            is_two_way = is_reroute and self._two_way_routes
+            in_other_direction = self._two_way_routes[-1 - pass_.chunk][pass_.micro_batch] if is_two_way else None
             gains = [
                 (lead - margin * self._seconds_on(name, pass_), name)
                 for name, lead in leads.items()
                 if pass_.chunk in self._peers[name].heard.offered & self._peers[name].sent.requested
-                if not (routes and routes[-1 - pass_.chunk][pass_.micro_batch] == name and is_reroute)
+                if name != in_other_direction
             ]
             if gains:
                 gain, name = max(gains)
                 return Move(name, pass_, is_reroute) if gain > 0 else None
         return None
-
-    def _give(self, name: str, pass_: Pass) -> _Peer:
-        self._scheduler.remove(pass_)
-        self._work_left, peer = self._speed.work_left(self._scheduler), self._peers[name]
-        peer_left = self._left_by_now(peer.heard, peer.heard_at) + self._seconds_on(name, pass_)
-        peer.heard, peer.heard_at = msgspec.structs.replace(peer.heard, seconds_left=peer_left), self._seconds
-        peer.offloads += 1
-        return peer
 
     def _ask(self, names: Sequence[str]) -> None:
         for name in names:

@@ -125,6 +125,7 @@ class Router:
             self.awaited.remove(pass_)
             self.send(pass_, self._take(pass_))
         if move := self.offloads.choose(self.arrived):
+            self.offloads.give(move)
             if move.is_reroute:
                 self._reroute(move.peer, move.pass_)
             else:
@@ -151,7 +152,6 @@ class Router:
         return None
 
     def _reroute(self, peer: str, forward: Pass) -> None:
-        self.offloads.reroute(peer, forward)
         if forward.chunk:  # The first chunk loads its own inputs.
             inputs = self._take(forward)
             # Two helpers in a row may have no connection, so their gradient comes back this way.
@@ -162,7 +162,6 @@ class Router:
 
     def _offload(self, peer: str, pass_: Pass, attempt: Attempt) -> None:
         """`pass_` is the micro-batch's next pass. If that is a backward pass, the peer redoes the forward pass too."""
-        self.offloads.offload(peer, pass_)
         forward, inputs = pass_._replace(kind=PassKind.FORWARD), {pass_: self._take(pass_)}
         if pass_ != forward:
             inputs[forward] = attempt.forget(forward)
