@@ -1773,4 +1773,5 @@ No independent reader has checked these yet. See [rerouting.md](rerouting.md).
 | `tests/jobs/restless.py` | It switches rerouting off unless a test asks for it, since rerouting would forestall the offloads that its older tests wait for. Three new cases have it on, one with kills. |
 | The simulation's faults in an offload | They also strike in a reroute, at two further points. A new planted bug loses a rerouted micro-batch's return address. |
 | The in-flight checks of `tests/simulation/instrumented.py` and `tests/plan/test_plans.py` | Stricter: a repair may no longer exceed the limit. |
+| `transient_error_between_two_of_a_bad_host` | Its transient error now names micro-batch 0. It had relied on a repair running that one first, above the in-flight limit. |
 | `test_a_late_input_delays_no_other` | A late input no longer keeps a place within the limit. |

@@ -44,7 +44,7 @@ def transient_error_between_two_of_a_bad_host(seed: int) -> None:
     script.run.errors.bad_host = "h0"
     script.until_event(events.Warned)
     script.until_command(m.Assign)
-    script.run.errors.once.append("a layer")
+    script.run.errors.once.append("a layer 0")
     script.finish()
     assert [event.message.split()[1] for event in script.events(events.Warned)[:3]] == ["h0-0-0", "h1-0-0", "h0-0-0"]
 

@@ -16,7 +16,7 @@ class UserErrors:
 
     def __init__(self, run: "Run") -> None:
         self.once: list[str] = []
-        """Each of these calls raises the next time that any worker makes it."""
+        """Each of these calls raises the next time that any worker makes it. A name may end with " 0", a micro-batch."""
         self.bad_host = ""
         """Every pass raises on this host, until it `is_mended`."""
         self.is_mended = False
@@ -29,8 +29,8 @@ class UserErrors:
             cause = "a bug of the job's"
         elif worker.host == self.bad_host and name == "a layer" and not self.is_mended:
             cause = "a missing mount"
-        elif name in self.once:
-            self.once.remove(name)
+        elif due := next((call for call in self.once if call in (name, f"{name} {micro_batch}")), None):
+            self.once.remove(due)
             cause = "a transient error"
         else:
             return
