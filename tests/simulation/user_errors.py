@@ -16,7 +16,7 @@ class UserErrors:
 
     def __init__(self, run: "Run") -> None:
         self.once: list[str] = []
-        """Each of these calls raises the next time that any worker makes it. A name may end with " 0", a micro-batch."""
+        """Each of these calls raises the next time that any worker makes it. A micro-batch may follow the name."""
         self.bad_host = ""
         """Every pass raises on this host, until it `is_mended`."""
         self.is_mended = False
