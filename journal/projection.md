@@ -15,22 +15,22 @@ stage  workers      state  gradients      total   +repairs  layers (zb-h1)
     2       21   22.5 GiB   12.0 GiB   56.5 GiB      0 MiB  4-5
     3       31   33.7 GiB   18.0 GiB   73.3 GiB      0 MiB  6-8
     4       32   33.7 GiB   18.0 GiB   71.9 GiB      0 MiB  9-11
-    5       21   22.5 GiB   12.0 GiB   54.0 GiB      0 MiB  12-13
+    5       21   22.5 GiB   12.0 GiB   54.0 GiB   18.2 GiB  12-13
     6       32   33.7 GiB   18.0 GiB   70.5 GiB      0 MiB  14-16
     7       31   33.7 GiB   18.0 GiB   70.0 GiB      0 MiB  17-19
     8       32   33.7 GiB   18.0 GiB   68.6 GiB      0 MiB  20-22
-    9       21   22.5 GiB   12.0 GiB   50.6 GiB      0 MiB  23-24
+    9       21   22.5 GiB   12.0 GiB   50.6 GiB   18.2 GiB  23-24
    10       31   33.7 GiB   18.0 GiB   67.2 GiB      0 MiB  25-27
    11       32   33.7 GiB   18.0 GiB   66.3 GiB      0 MiB  28-30
-   12       21   22.5 GiB   12.0 GiB   48.1 GiB   23.8 GiB  31-32
+   12       21   22.5 GiB   12.0 GiB   48.1 GiB   18.2 GiB  31-32
    13       32   33.7 GiB   18.0 GiB   64.4 GiB      0 MiB  33-35
    14       31   33.7 GiB   18.0 GiB   63.9 GiB      0 MiB  36-38
-   15       21   22.5 GiB   12.0 GiB   45.6 GiB   21.3 GiB  39-40
+   15       21   22.5 GiB   12.0 GiB   45.6 GiB   18.2 GiB  39-40
    16       32   33.7 GiB   18.0 GiB   62.1 GiB      0 MiB  41-43
    17       32   33.7 GiB   18.0 GiB   61.1 GiB      0 MiB  44-46
-   18       27   31.9 GiB   17.0 GiB   58.9 GiB   15.3 GiB  47-49
+   18       27   31.9 GiB   17.0 GiB   58.9 GiB   13.2 GiB  47-49
 step time  19.4 s, against an ideal of 13.4 s
-time lost  10.3 s per crash, at most 15.3 s per stall, 3.78 s per join, 0 s per checkpoint
+time lost  9.84 s per crash, at most 14.8 s per stall, 3.9 s per join, 0 s per checkpoint
 goodput    68.6% of the ideal, 105.2 examples/s
 run time   16.9 days
 ```
