@@ -11,6 +11,7 @@ from unbroken.errors import Refused
 from unbroken.numerics.model import Model
 from unbroken.numerics.names import describe_state
 from unbroken.numerics.own_names import OWN_NAMES
+from unbroken.numerics.update.audited import is_pytorch_s
 
 _WRAPPERS = re.compile(r"\b(_checkpoint_wrapped_module|_orig_mod)\.")
 """`get_state_dict` leaves these out of a name."""
@@ -31,12 +32,12 @@ def without_wrappers(name: str) -> str:
     return _WRAPPERS.sub("", name)
 
 
-def plain_keys(layer: nn.Module, index: int) -> dict[str, str]:
-    """From each key of the layer's `state_dict` to that of the uncut model's."""
+def plain_keys(layer: nn.Module, index: int) -> dict[str, list[str]]:
+    """From each key of the layer's `state_dict` to those that the uncut model's has for that tensor."""
+    owns = {path: own for path, module in layer.named_modules() if (own := vars(module).get(OWN_NAMES))}
     places = {
         f"{path}.{attribute}.".removeprefix("."): f"{own_path}."
-        for path, module in layer.named_modules()
-        if (own := vars(module).get(OWN_NAMES))
+        for path, own in owns.items()
         for attribute, own_path in own.paths.items()
     }
     keys = {}
@@ -44,7 +45,9 @@ def plain_keys(layer: nn.Module, index: int) -> dict[str, str]:
         dotted = without_wrappers(f"{key}.")
         place = next((place for place in places if dotted.startswith(without_wrappers(place))), None)
         plain = places[place] + dotted.removeprefix(without_wrappers(place)) if place else f"{index}.{dotted}"
-        keys[key] = without_wrappers(plain).removesuffix(".")
+        plain = plain.removesuffix(".")
+        others = (path for own in owns.values() for path in (own.exported or {}).get(plain, ()))
+        keys[key] = list(dict.fromkeys(map(without_wrappers, (plain, *others))))
     return keys
 
 
@@ -53,7 +56,7 @@ def optimized(model: Model, way_on: str) -> Iterator[Optimized]:
     for layer_state in model.layer_states.values():
         if (update := layer_state.update) is None:
             continue
-        if not update.built.has_stock_optimizers:
+        if not all(map(is_pytorch_s, update.optimizers)):
             raise Refused(
                 f"The optimizer of {describe_state(model.own_name(layer_state.name))} is not one of PyTorch's, or has "
                 f"hooks, so a checkpoint of torch.distributed.checkpoint may not hold all of its state. {way_on}"
