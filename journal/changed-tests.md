@@ -1775,3 +1775,13 @@ No independent reader has checked these yet. See [rerouting.md](rerouting.md).
 | The in-flight checks of `tests/simulation/instrumented.py` and `tests/plan/test_plans.py` | Stricter: a repair may no longer exceed the limit. |
 | `transient_error_between_two_of_a_bad_host` | Its transient error now names micro-batch 0. It had relied on a repair running that one first, above the in-flight limit. |
 | `test_a_late_input_delays_no_other` | A late input no longer keeps a place within the limit. |
+
+## Lent sums
+
+No second reader has checked these yet.
+
+| test | change |
+|---|---|
+| `test_lent_data_is_never_overwritten_while_it_is_in_use_and_its_room_comes_back` | Deleted with the mechanism: a receiver now always copies out of the shared buffer. New tests cover loans that change, are refused or outlive their bucket. |
+| `test_the_workers_of_one_host_sum_many_segments_at_once` | Its slices are smaller, so that there are still over five segments. It now runs with copied, lent and mixed buckets. |
+| The simulation's `Bucket` and `Transport` | Only their signatures follow the real ones. **The simulation never lends,** so only tests with real processes cover that under faults. |
