@@ -1773,7 +1773,18 @@ No independent reader has checked these yet. See [rerouting.md](rerouting.md).
 | `tests/jobs/restless.py` | It switches rerouting off unless a test asks for it, since rerouting would forestall the offloads that its older tests wait for. Three new cases have it on, one with kills. |
 | The simulation's faults in an offload | They also strike in a reroute, at two further points. A new planted bug loses a rerouted micro-batch's return address. |
 | The in-flight checks of `tests/simulation/instrumented.py` and `tests/plan/test_plans.py` | Stricter: a repair may no longer exceed the limit. |
+| `transient_error_between_two_of_a_bad_host` | Its transient error now names micro-batch 0. It had relied on a repair running that one first, above the in-flight limit. |
 | `test_a_late_input_delays_no_other` | A late input no longer keeps a place within the limit. |
 
 `test_an_evaluation_keeps_to_a_plan_for_lockstep` had a limit of 820 MiB, which was 1 or 2 MiB above what the planner demands, so it failed whenever the imports grew. It now takes the planner's least figure plus 2 MiB, and bounds the part beside PyTorch's.
 Its failure did show a real cost: a start had stopped collecting garbage, which saved 0.3 s and took 6 MiB in every worker. We undid that.
+
+## Lent sums
+
+No second reader has checked these yet.
+
+| test | change |
+|---|---|
+| `test_lent_data_is_never_overwritten_while_it_is_in_use_and_its_room_comes_back` | Deleted with the mechanism: a receiver now always copies out of the shared buffer. New tests cover loans that change, are refused or outlive their bucket. |
+| `test_the_workers_of_one_host_sum_many_segments_at_once` | Its slices are smaller, so that there are still over five segments. It now runs with copied, lent and mixed buckets. |
+| The simulation's `Bucket` and `Transport` | Only their signatures follow the real ones. **The simulation never lends,** so only tests with real processes cover that under faults. |

@@ -1,0 +1,72 @@
+# Newcomers, churn and large mixed pools
+
+## A newcomer does no harm
+
+**Problem.** Only a newcomer that was smaller than the others had to justify its place. We replayed 1,352 joins of equal workers through the planner, on 140 random jobs.
+
+| | joins that left more layers on one worker | predicted over 3% slower, with no holder gained | newcomers left as spares |
+|---|---|---|---|
+| before | 18 | 55 | 0 |
+| now | 0 | 26, each by under 50 ms | 43 |
+
+We had guessed at rounding, and most were that: 3 to 8%, with fewer micro-batches than workers. But some were 1.3 to 1.7 times slower.
+A stage's in-flight limit counted all later workers, so one more in the last group raised the first stage's need. If that no longer fitted, all limits were halved.
+By Little's law only the pace of the slowest group matters. So the cost model now also tries limits that count later workers as far as they are busy, and two levels between the full limit and half.
+
+What remains falls under one rule (`Planner._is_acceptable`). A newcomer may cost 3% or 50 ms, which is the prediction's error, and a quarter if it is a layer's second holder.
+Our first version let a second holder cost anything, and a small host then made a run three times slower. A worker of a machine that is in the run already is always placed, since `--workers 4` should mean four.
+
+Nine hosts trained as 3, 4 and 2 because the penalty for a narrow group was capped, and so was the same for two workers as for three. A group of two now costs 3% more.
+
+## Churn
+
+Nine real hosts train twelve blocks in three stages, with passes that sleep. Every 20 s a random one is killed, and a new one is started. Each figure is one run of 120 s on a shared machine.
+
+| version | share of the calm speed |
+|---|---|
+| `bbf2f81a` | 68%, in the audit |
+| `fd492f3f` | 70%, while other work shared its cores |
+| now | 90% |
+
+**The cause that was the planner's.** After the first loss it cut the model anew for eight hosts, as 3, 2 and 4 workers. It never went back: the 9% to gain were less than its penalties for moving state.
+One of those is for speeds that drift, and it no longer applies when the run has just grown. Together with the penalty for a group of two, every join now restores the best layout.
+
+What one replacement costs now, against a calm step of 1.65 s:
+
+| | seconds | at the least |
+|---|---|---|
+| the interrupted step, in which two workers do the work of three | 0.85 | 0.3 |
+| three steps with eight hosts, while the new one starts | 0.65 | 0.6 |
+| two changes of layout | 0.7 | 0 |
+
+We did not build a join in the middle of a step. A learner waits half a step on average, which costs 0.1 to 0.4 s here, and a quiesce costs about as much. It would pay with steps of ten seconds.
+
+## A few hosts that draw most faults
+
+A machine that has dropped out twice in half an hour counts as unreliable (`coordinator/balancer/losses.py`). The swap that gives a group a second rack also gives it a reliable holder.
+A new coordinator starts without that record.
+
+## Large mixed pools
+
+**Problem.** A third of such a pool stayed spare. Cuts were fitted to groups of equal size, and the workers that were added afterwards raised the limits beyond what fitted.
+
+A worker holds activations for as long as the later stages take, so the last stages need the least memory. `plan/chain.py` therefore builds a pipeline from its end, with the smallest workers first.
+Each stage's limit is then known when its layers are chosen. With sites, the pipeline may turn round and go back through them on their small hosts.
+
+These are the cost model's step times for 1,000 workers, 80 blocks of 12 million parameters and 2,048 micro-batches, and processor seconds for a first plan on a busy machine.
+
+| workers' memory | step before | placed | step now | placed | plan before | now |
+|---|---|---|---|---|---|---|
+| 8 GiB | 238 s | 1,000 | 136 s | 1,000 | 0.17 | 0.12 to 0.22 |
+| 3, 8 or 16 GiB | 225 s | 1,000 | 146 s | 1,000 | 0.42 | 0.31 |
+| anything from 1 to 12 GiB | 438 s | 495 | 142 s | 1,000 | 0.84 | 0.27 to 0.45 |
+| five kinds from 2 to 32 GiB, and 0.7 to 1.5 in speed | 127 s | 775 | 131 s | 1,000 | 0.53 | 0.22 to 0.36 |
+| the same in three sites, at 1 Gbit/s | | | 133 s | 1,000 | | 0.31 to 0.40 |
+
+With a model of larger weights and smaller activations, the last pool still has 145 spares. No such pool has run.
+
+Equal hosts gain too if their memory is tight, since balanced cuts had ignored that the first stages need the most.
+Our first version also ran all the older guesses, and searched again without each site. That took 2 to 4 s for the last row, in the coordinator's loop.
+We tried to delete the older guesses for small pools too. Without them, 105 random pools of up to 20 workers were 7% slower on average, and one four times.
+
+Of 275 random jobs on equal workers, 246 keep their layout, and 17 are predicted to be over 1% faster. Eight are 2 to 6% slower, and have a further holder for it.
