@@ -63,3 +63,25 @@ from a throwaway version that gained 1.05 on six workers, for these reasons:
 It also needs twice the temporary space, and does nothing for a GPU or for a host with one core.
 
 **No copy unless an update could outlast a stop** was built later, and won: see [earlier-state.md](earlier-state.md).
+
+## What a spot check costs, and one checker for each layer
+
+A checker's processor time for one sample of llama-12's layers, as the mean of 16 on a busy machine:
+
+| ms | the embedding | a block | the head with the loss |
+|---|---|---|---|
+| the passes and their hashes | 17 | 85 | 342 |
+| loading and hashing the weights; checking the rounding | 16; 8 | 4; 9 | 17; 39 |
+| building the layer, each time that it is built | 188 | 50 | 168 |
+
+So three quarters of the checks are the one micro-batch that they must compute. Checkers get few idle cycles before the last pass, so the vote waits for the slowest check, which is the head's.
+Each sample used to go to the least busy of six checkers. All six then built every layer, and the head could wait behind blocks. Now a layer stays with one checker, and others leave a checker that has a slow one.
+That was not timed by itself.
+
+| not built | why |
+|---|---|
+| Reusing the samples' files | Their new pages cost about 17 ms of each core's step, or 0.4% (an estimate). A checker may still be reading the file of an interrupted step. |
+| Rebuilding a layer after an answer, and not before a sample | 170 ms in every sixth step. A chain check would then find a layer with its initial weights, whose gates may hide a branch. |
+| Fewer wake-ups of the agent, the coordinator and etcd | Each takes about 4.5% of one core, or 1.1% of twelve together. Most of the agent's is the rotation of cores, and etcd's is the lease on which a failover's time rests. |
+
+**The extra 80 MiB** of two runs is probably another layout. One more block in a stage is 3.4 million parameters at 24 bytes, or 78 MiB. The layouts of those runs were not recorded, and `local.py compare` now prints them.
