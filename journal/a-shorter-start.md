@@ -25,7 +25,6 @@ search for the job's texts. That lists the current folder, the job's folder and 
 | Unbroken's own search is no part of a verdict. Every host repeats that search anyway. | Such a host only surveys the layers. For SmolLM2 the checks that it skips take about 25 s of processor time. |
 | The isolated layers begin once the plain loop has all their inputs, beside its last backward pass, if there are cores and memory for both. | They began 2.0 s after the plain loop, in place of 3.1 (one timeline each). |
 | The samples of the data and the test of the kernels run beside the layers' checks, on four cores or more. Their clock stops while they wait for a core, so they take as many samples as before. | The preflight ends 0.2 s after its last check, in place of 0.7 (the same timelines). |
-| The fork server does not collect the imports' garbage. | 0.3 to 0.4 s on every host, for 5 MiB that its processes share. |
 | `CausalLM` reads transformers' code for patches once, and not in each process of the preflight. The size of a library is counted once, and not for each layer. | About 0.2 s in each of four processes that run in turn, and 0.4 s of SmolLM2's survey, by the profiles. |
 
 No check was dropped, and each job gets the refusal that it got before. [where-the-time-goes.md](where-the-time-goes.md) has the result.
@@ -37,6 +36,7 @@ No check was dropped, and each job gets the refusal that it got before. [where-t
 | Training step 1 beside the checks, with the first commit waiting for their verdict | A run is registered with the hashes of all probes, and planned with their times. So only the plain loop could overlap, and it now ends about 1.5 s after the last probe. A refused job would also leave a registered run. One-core hosts gain nothing. |
 | Sharing out the probes among the hosts of a start | At most 6 of the 51 s of a start on 497 hosts, once in a run. It needs claims in the store, and timeouts for them. |
 | Passing pages on between a probe's large tensors, as workers do | A large buffer that a job leaves unset is zeros today, and would then differ between starts. |
+| Not collecting the imports' garbage in the fork server (bcdc7679, taken back) | It saved 0.3 s, but added 5 MiB to every worker, and a test's job no longer fitted its `--memory`. |
 | Importing the model's own module of transformers in the fork server | We guessed 0.4 s for each process. It takes 0.07. |
 
 ## What stands in the way: step 1 is computed twice
