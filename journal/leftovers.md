@@ -19,7 +19,7 @@ It also found four refusals of mere logging. So the reading follows views, tells
 
 **Deleting the trials was a mistake.** Two more rounds of the tester's layers found five and then two counts that the trials had refused and the reading missed, and one such run ended with wrong bits and status 0.
 A list of the ways in which Python changes a value will not end. So the trials and their confinement are back, and run after the reading, for the layers that count. That keeps 450 lines, and two mechanisms for one rule.
-A job that declares anything `unchecked` gets only the reading.
+A job that declared anything `unchecked` at first got only the reading, so one layer's log count hid another's count that acted through a view. Now the numbers with other names are still tried.
 
 ## Values that are set from the step
 

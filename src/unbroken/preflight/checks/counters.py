@@ -4,7 +4,8 @@ Each process has its own count, which starts again at a resume. So a pass is run
 a pass changes. A count that is only kept, or that decides when to log, changes no result and is allowed.
 
 leftovers.py has read the pass's code before. A reading misses indirect changes, and a trial misses values that it does
-not try, so a layer that counts must pass both. A job that declares anything `unchecked` gets only the reading.
+not try, so a layer that counts must pass both. If the job declares anything `unchecked`, only the numbers with
+other names are tried, since one without a name may be what it means.
 """
 
 import itertools
@@ -24,6 +25,7 @@ import torch
 from torch import Tensor
 
 from unbroken.errors import JobFailed, Refused
+from unbroken.job import way_on
 from unbroken.numerics.model import Model
 from unbroken.numerics.tensors import Tensors
 from unbroken.preflight.profiling.passes import LayerRunner, build_layer
@@ -57,7 +59,16 @@ def numbers(model: Model, index: int) -> dict[tuple[int, object], _Number]:
     roots: list[object] = [*model.layers[index].modules(), job.layers[index]]
     roots += map(backward_hooks, model.layers[index].parameters())
     roots += [job.dataset, job.collate, job.loss] if index in (0, len(job.layers) - 1) else []
-    return _numbers_within(roots)
+    found = _numbers_within(roots)
+    if not job.unchecked:
+        return found
+    exempt: set[int] = set()
+    with suppress(Exception):  # As in `_numbers_within`.
+        items = [item for holder in reachable_state(roots, filled=True) for item in items_of(holder)]
+        declared = [value for key, value in items if key in job.unchecked]
+        exempt.update(map(id, reachable_state(declared, ignored=list(model.layers[index].modules()))))
+    named = {key: number for key, number in found.items() if number.name == key[1] and key[0] not in exempt}
+    return {key: number for key, number in named.items() if number.name not in job.unchecked}
 
 
 def _numbers_within(roots: list[object]) -> dict[tuple[int, object], _Number]:
@@ -300,8 +311,10 @@ def _writer(holder: Any, key: Any) -> Callable[[Any], object] | None:
 
 
 def _acts_on(model: Model, index: int, name: str, value: float) -> Refused:
+    declared = way_on("unchecked", [*model.job.unchecked, name])
     return Refused(
         f"{model.name(index)} cannot be made exact: each call changes {name}, and when that is {value} the layer, or "
         "the data set or loss next to it, gives other results. Each worker keeps its own count, which starts again at "
         "a resume. Decide by the input, or draw from the global generators, which are seeded for every call."
+        + f" If it changes no result that you rely on, {declared}." * bool(model.job.unchecked)
     )

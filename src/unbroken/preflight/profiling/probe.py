@@ -295,7 +295,7 @@ def _check_updated(
     check_overlap(model, index, runner, inputs[1], expected, _RING_SIZE if leftovers.changing else 1)
     has_tried_steps = leftovers.check(inputs[0], reads_step)  # Before any other pass at a later step.
     check_no_injected_gradient(model, index, inputs[0])
-    return counts and not model.job.unchecked, has_tried_steps
+    return counts, has_tried_steps
 
 
 def _deferrable(split: PassMeasurement | None, unsplit: list[PassMeasurement]) -> float:
