@@ -213,7 +213,7 @@ The targets of 0.4, each with its figure, its bottleneck and what to try next:
 | GPUs | `--device cuda` passes on the stand-in, with tensors lent from device to device, and has never run on a GPU: all requests for one failed ([cuda.md](cuda.md)). | Unknown without a GPU. | `make test-cuda` on a GPU. |
 | Real pools | Unequal memory, `--machine` and `--rack` work ([unequal-hosts.md](unequal-hosts.md)). Of 531 joins of equal memory, 2 gave up a replica and 76 were predicted over 3% slower. |  | Sites and churn. |
 | No restore for one lost host, and cheap faults with a large state | 100 kills and freezes in two stages of two machines gave 13 undone steps and no restore ([earlier-state.md](earlier-state.md)). With 2 GiB, a join stalls for 1.4 to 2.2 s and a restore takes 4 to 8 s, where a copy takes 0.4 ([cost-of-a-fault.md](cost-of-a-fault.md#with-a-large-state)). | New pages, and building layers that are then overwritten. A frozen partner in an update is awaited until its eviction. | Read a checkpoint while the layers are built. Undo a tie too. Overlap a GPU's copy to the host with the passes. |
-| The user's own module, and a live run | `Job(model=...)` has the speed of a cut by hand, within the noise of 2%, and starts 5 s later for 16 blocks ([whole-modules.md](whole-modules.md)). `save`, `stop`, `drain`, `evaluate` and several held-out sets work, on up to 12 hosts. | Every host, and `plan`, runs the whole module three times in one process. `CausalLM` has its own trial and its own answers for other layers. | Share the outline through the hosts' verdict. Give `CausalLM` the log at the next revision of the arithmetic. |
+| The user's own module, and a live run | `Job(model=...)` has the speed of a cut by hand, within the noise of 2%, and starts 5 s later for 16 blocks ([whole-modules.md](whole-modules.md)). `save`, `stop`, `drain`, `evaluate` and several held-out sets work, on up to 12 hosts. | The first host, and `plan`, run the whole module three times in one process. `CausalLM` has its own trial and its own answers for other layers. | Compare the layers side by side. Give `CausalLM` the log at the next revision of the arithmetic. |
 | A resume with another future | Not built for `lr_scheduler`, a `Mixture`'s weights or the evaluation. | A checkpoint holds the rate of the next step too, and the table of rates ends at the last. Stored pins of the code include all three. | Accept a stock scheduler whose settings agree up to the step after the last one trained. Pin a form of the code without these fields beside today's. |
 | Steady tests | The gate, declared times and `make quick` exist ([steady-tests.md](steady-tests.md)). The three passes in a row, one beside 16 busy processes, have not run. | The failure detector keeps the real clock. | Run `make record` on an idle machine. |
 | src/ below 74,000 lines | 75,900. | The rules for forks and passes added more than they replaced. | Delete the watchers or the ties' special cases, and have one mechanism for counts. |

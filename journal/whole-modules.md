@@ -48,7 +48,7 @@ On 32 cores, `benchmarks/whole_module.py` trained local-12's GPT both ways at on
 That is within the noise. In one process, the passes took 4% longer with the first shortcut, which described each result as the log does, and about 2% with the present one.
 A block whose pass is one call skips the replay while the log stays the same. The first and last layers never do, so that `forward`'s own logging runs: they pay 0.5 and 1.2 ms. So does each block if the shapes keep changing.
 
-Step 1 came after 23 to 27 s, against 10 s, since every block had its own class and so got every check. Like blocks now share their checks. `reference` then started in 14 s against 9 s, on a busy machine. The rest is the trial and the comparison.
+Step 1 came after 23 to 27 s, against 10 s, since every block had its own class and so got every check. Like blocks now share their checks. `reference` then started in 14 s against 9 s, on a busy machine. The rest is the trial and the comparison, which a later host now takes over with the first one's verdict.
 
 ## Wrong guesses
 

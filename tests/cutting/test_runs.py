@@ -12,7 +12,7 @@ import torch
 from tests.cutting.test_styles import cut, initial_state, plain_loop, whole_model
 from tests.jobs import modules
 from tests.support.fault_trial import Trial, dp_groups, settled
-from tests.support.harness import JOBS, Command, unbroken
+from tests.support.harness import JOBS, Command, sets, unbroken
 from tests.support.servers import eventually
 from tests.worker.test_memory import MIB, peak
 from unbroken.exports import load_export
@@ -52,3 +52,10 @@ def test_weights_beyond_the_memory_of_any_process(tmp_path: Path) -> None:
         run.wait()
     assert sum(file.stat().st_size for file in tmp_path.rglob("*.safetensors")) > 864 * MIB
     assert 300 * MIB < max(peaks) <= 700 * MIB
+
+
+def test_a_resume_with_other_stages(tmp_path: Path) -> None:
+    job = JOBS / "modules.py", *sets(name="masked"), "--json"
+    first = unbroken("run", *job, "--dir", tmp_path / "run", "--workers", 2, "--stages", 2, *sets(steps=2))
+    second = unbroken("run", *job, "--dir", tmp_path / "run", "--workers", 1)
+    assert first.bits() | second.bits() == unbroken("reference", *job, "--dir", tmp_path / "reference").bits()

@@ -45,10 +45,13 @@ class CountsAmongItsSettings(Counts):
         return super().forward(x) * self.settings["scale"]
 
 
-@pytest.mark.parametrize("layer", [ScalesANarrowedView, WritesThroughALoop])
-def test_a_count_that_acts_indirectly_is_refused(layer: Any, tmp_path: Path) -> None:
+@pytest.mark.parametrize(
+    ("layer", "unchecked"), [(ScalesANarrowedView, []), (WritesThroughALoop, []), (ScalesANarrowedView, ["another"])]
+)
+def test_a_count_that_acts_indirectly_is_refused(layer: Any, unchecked: list[str], tmp_path: Path) -> None:
     assert remembers(layer)
-    job = f"from {__name__} import {layer.__name__}, around\ndef job(): return around({layer.__name__})\n"
+    job = f"from {__name__} import {layer.__name__}, around\n"
+    job += f"def job(): return around({layer.__name__}, unchecked={unchecked})\n"
     (tmp_path / "job.py").write_text(job)
     line, variables = ("reference", tmp_path / "job.py", "--dir", tmp_path / "run"), {"PYTHONPATH": str(ROOT)}
     assert "each call changes calls" in unbroken(*line, status=2, env=variables).errors

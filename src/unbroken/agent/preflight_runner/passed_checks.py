@@ -25,6 +25,7 @@ import msgspec
 import unbroken
 from unbroken.agent.linux import read_whole
 from unbroken.agent.preflight_runner.layer_probes import Probed
+from unbroken.cutting.outline import Outline
 from unbroken.data.audit import LISTINGS, STAT, listening, path_in
 from unbroken.data.hashing import hash_block, hash_listing
 from unbroken.data.modules import imported_code, module_files
@@ -57,6 +58,8 @@ class CheckedLayers(msgspec.Struct, frozen=True):
     late: LateTexts
     skipped: tuple[str, ...]
     """A warning for each check that raised an error instead of giving a verdict."""
+    outline: Outline | None = None
+    """Where the job's `model` is cut. To find that takes longer than the survey."""
 
 
 class _Note(msgspec.Struct, frozen=True):

@@ -316,5 +316,6 @@ def _acts_on(model: Model, index: int, name: str, value: float) -> Refused:
         f"{model.name(index)} cannot be made exact: each call changes {name}, and when that is {value} the layer, or "
         "the data set or loss next to it, gives other results. Each worker keeps its own count, which starts again at "
         "a resume. Decide by the input, or draw from the global generators, which are seeded for every call."
-        + f" If it changes no result that you rely on, {declared}." * bool(model.job.unchecked)
+        + f" If it changes no result that you rely on, {declared}."
+        * bool(model.job.unchecked)
     )
