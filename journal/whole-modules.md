@@ -17,7 +17,7 @@
 A trial in the preflight runs the whole module on the first micro-batch, one block in memory at a time. It decides only who holds which weight and which tensors cross each cut. The layers must then give every call's bits again.
 A later batch that needs anything else stops the run with its line: a stand-in never reaches a real call. A log that equals the trial's is not sent, so fixed shapes pass one tensor, as a cut by hand does.
 
-`tests/jobs/modules.py` has 33 styles, and the 31 without chance follow their plain loops within 1e-5. transformers' Llama and BERT also train as `model=`.
+`tests/jobs/modules.py` has 34 styles, and the 32 without chance follow their plain loops within 1e-5. transformers' Llama and BERT also train as `model=`.
 
 ## What `CausalLM` shares
 
@@ -45,8 +45,9 @@ On 32 cores, `benchmarks/whole_module.py` trained local-12's GPT both ways at on
 | `forward(tokens)` | 0.992, 0.986, 0.975 |
 | `forward(tokens, targets)`, with its own loss | 0.999, 1.019, 0.973 |
 
-That is within the noise. In one process, the passes took 4% longer with the first shortcut, which described each result as the log does, and about 2% with the present one.
-A block whose pass is one call skips the replay while the log stays the same. The first and last layers never do, so that `forward`'s own logging runs: they pay 0.5 and 1.2 ms. So does each block if the shapes keep changing.
+That is within the noise. In one process, the passes took 4% longer with the first shortcut, which described each result as the log does, and 1.6 to 2.5% with the present one.
+A block whose pass is one call skips the replay for any log that it has met. With only the last log kept, every new length cost it 1.7 ms, or 13% of this GPT's passes. A block still pays that for each log once, and always
+if `forward` computes between the blocks, or if its masks for all lengths exceed 4 MiB. The first and last layers always replay, so that `forward`'s own logging runs: they pay 0.6 and 1.4 ms.
 
 Step 1 came after 23 to 27 s, against 10 s, since every block had its own class and so got every check. Like blocks now share their checks. `reference` then started in 14 s against 9 s, on a busy machine. The rest is the trial and the comparison, which a later host now takes over with the first one's verdict.
 

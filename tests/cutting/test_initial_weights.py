@@ -112,3 +112,13 @@ def test_frozen_weights_and_their_attributes_stay() -> None:
 
     job = cut(dataclasses.replace(modules.job("looped"), model=build))
     assert not job.layers[0]().embed.weight.requires_grad and job.layers[-1]().head.weight.no_decay
+
+
+def test_init_weights_leaves_alone_what_the_constructor_loads() -> None:
+    class Pretrained(modules.TitanLlama):
+        def __init__(self) -> None:
+            super().__init__()
+            self.tok_embeddings.weight.data.copy_(table)
+
+    table = torch.full((modules.VOCABULARY, modules.WIDTH), 0.5)
+    assert torch.equal(state_of(Pretrained)["tok_embeddings.weight"], table)

@@ -158,6 +158,14 @@ def with_a_view() -> nn.Module:
     return model
 
 
+def from_one_buffer() -> nn.Module:
+    model, buffer = Base(), numpy.zeros((3 * modules.WIDTH, modules.WIDTH), numpy.float32)
+    for number, block in enumerate(model.blocks):
+        buffer[:] = number
+        block.attn.qkv.weight.data.copy_(torch.from_numpy(buffer))
+    return model
+
+
 def on_meta() -> nn.Module:
     with torch.device("meta"):
         return Base()
@@ -168,6 +176,7 @@ def on_meta() -> nn.Module:
     [
         (tied_by_memory, "embed.weight shares memory with head.weight"),
         (with_a_view, "embed.weight shares memory with a tensor"),
+        (from_one_buffer, "changes a tensor or an array"),
         (on_meta, "on the meta device"),
         (lambda: nn.Embedding(modules.VOCABULARY, 4), "keeps no blocks"),
         (lambda: torch.compile(Base()), "compile=True instead"),

@@ -506,6 +506,22 @@ class Deep(Masked):
         self.blocks.extend(RotaryBlock() for _ in range(6))
 
 
+class ByLength(Base):
+    """It tells its blocks the length in an attribute, and takes padded batches."""
+
+    class Inner(Block):
+        def forward(self, x):
+            return super().forward(x * self.scale)
+
+    def __init__(self):
+        super().__init__(self.Inner)
+
+    def forward(self, input_ids, attention_mask):
+        for block in self.blocks:
+            block.scale = 12 / input_ids.shape[1]
+        return super().forward(input_ids)
+
+
 class Looped(Base):
     def body(self, x):
         return super().body(super().body(x))
@@ -602,6 +618,7 @@ MODELS = {
     "translator": Translator,
     "masked": Masked,
     "masked and deep": Deep,
+    "masked, by length": ByLength,
     "skips": Skips,
     **{f"mixture by {way}": partial(Mixture, way) for way in ("sum", "list", "argument", "attribute")},
     **{f"checkpointed {way}": partial(Checkpointed, way) for way in ("each", "reentrant", "sequential", "all")},

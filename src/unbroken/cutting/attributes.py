@@ -81,15 +81,19 @@ def shared_objects(unit: nn.Module, outer: Iterable[nn.Module]) -> list[Any]:
     """The globals, and the objects in attributes, that both the unit's code and that of the `outer` modules reach."""
 
     def reached(modules: Iterable[nn.Module]) -> dict[int, Any]:
-        found: list[Any] = []
-        for module in modules:
-            found += filter(_is_plain_object, vars(module).values())
-            for function in _functions_of_a_pass(type(module)):
-                found += map(function.__globals__.get, names_in(function.__code__).globals)
+        found = [
+            one for module in modules for one in (*filter(_is_plain_object, vars(module).values()), *globals_of(module))
+        ]
         return {id(one): one for one in found if containers_in(one)}
 
     of_outer = reached(outer)
     return [one for key, one in reached(unit.modules()).items() if key in of_outer] if of_outer else []
+
+
+def globals_of(module: nn.Module) -> list[Any]:
+    """The values of those that the code of its pass names."""
+    functions = _functions_of_a_pass(type(module))
+    return [one.__globals__.get(name) for one in functions for name in names_in(one.__code__).globals]
 
 
 def closures_of(hooks: Iterable[Any]) -> list[Any]:
@@ -110,8 +114,11 @@ def containers_in(value: Any, depth: int = 4) -> list[Any]:
 
 def gradients_in(values: Sequence[Any]) -> dict[int, Tensor]:
     """By `id`, the computed tensors with a gradient that these values hold."""
-    items = (item for container in containers_in(tuple(values)) for item in _items_of(container))
-    return {id(item): item for item in items if type(item) is Tensor and item.grad_fn}
+    return {id(item): item for item in items_in(values) if type(item) is Tensor and item.grad_fn}
+
+
+def items_in(values: Sequence[Any]) -> list[Any]:
+    return [item for container in containers_in(tuple(values)) for item in _items_of(container)]
 
 
 def _is_plain_object(value: Any) -> bool:

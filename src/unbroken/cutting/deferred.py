@@ -31,6 +31,7 @@ _SMALL_BYTES = 16 << 10
 """A smaller tensor is computed at once, unless it depends on one that is not."""
 _FEW_ELEMENTS = 256
 """So is the result of such small operands, since it would take longer to ask for its size."""
+_SAMPLES = 16
 _READ_MEMORY = {"numpy", "tolist", "data_ptr", "untyped_storage", "storage", "apply_", "map_", "share_memory_"}
 _READ_MEMORY |= {f"__{name}__" for name in ("array", "deepcopy", "dlpack", "format", "reduce_ex", "repr")}
 """The methods of a tensor that reach its memory without an operation."""
@@ -70,8 +71,8 @@ class _Operation:
     results: Sequence[Deferred]
     seed: int | Tensor | None
     """Or the state of a generator. None if it draws nothing."""
-    versions: list[tuple[Tensor, int]]
-    """Of the large tensors that it reads, and that have their values."""
+    marks: list[tuple[Tensor, object]]
+    """Of the large tensors that it reads, and that have their values. See `_mark_of`."""
 
 
 class Tape(TorchDispatchMode):
@@ -80,6 +81,8 @@ class Tape(TorchDispatchMode):
         super().__init__()  # type: ignore[no-untyped-call]
         self._advances, self._on_operation = advances, on_operation
         self._seed = torch.initial_seed()
+        self.has_loaded = False
+        """Whether the builder has copied values from elsewhere into a large tensor."""
         self._operations: list[_Operation] = []
         self._empty = weakref.WeakKeyDictionary[UntypedStorage, Memory]()
 
@@ -165,11 +168,12 @@ class Tape(TorchDispatchMode):
             return source
 
         arguments = _mapped(Tensor, kept, (args, kwargs))
-        versions = [(tensor, version_of(tensor)) for tensor in _tensors_in(arguments)]
+        marks = [(tensor, _mark_of(tensor)) for tensor in _tensors_in(arguments) if tensor.nbytes > _SMALL_BYTES]
+        self.has_loaded |= bool(marks) and func is torch.ops.aten.copy_.default
         made: list[Any] = [self.source_of(tensor) for tensor in results]
         writes = _memories_in([*made, *map(self.source_of, written)])
         seed = self._draw_seed(func, arguments) if is_random else None
-        self._operations.append(_Operation(func, arguments, _memories_in(arguments), writes, made, seed, versions))
+        self._operations.append(_Operation(func, arguments, _memories_in(arguments), writes, made, seed, marks))
 
     def _draw_seed(self, func: Any, arguments: Any) -> int | Tensor:
         """A builder that seeds a generator itself gets exactly that generator's draws, which takes their time."""
@@ -258,9 +262,20 @@ def _has_tag(operator: Any, tag: torch.Tag) -> bool:
     return tag in operator.tags
 
 
+def _mark_of(tensor: Tensor) -> object:
+    """Shows a change, even one through NumPy. A copy of all that a builder loads would be the whole model."""
+    if tensor.layout != torch.strided:
+        return version_of(tensor)
+    places = torch.arange(_SAMPLES, device="cpu") * (tensor.numel() - 1) // (_SAMPLES - 1)
+    return version_of(tensor), repr(tensor.detach()[torch.unravel_index(places, tensor.shape)].tolist())
+
+
 def _run(operation: _Operation, storages: dict[Memory, UntypedStorage]) -> None:
-    if any(version_of(tensor) != version for tensor, version in operation.versions):
-        raise Refused("The builder of `model` changes a tensor after it has computed a weight from it. Change a clone.")
+    if any(_mark_of(tensor) != mark for tensor, mark in operation.marks):
+        raise Refused(
+            "The builder of `model` changes a tensor or an array after it has computed a weight from it. Use a new one "
+            "for each weight, or load the weights with `torch.load(mmap=True)` or safetensors."
+        )
     args, kwargs = _mapped(Deferred, lambda one: one.within(storages[one.memory]), operation.arguments)
     call = partial(operation.function, *args, **{name: kwargs[name] for name in kwargs.keys() - {"generator"}})
     if operation.seed is None:

@@ -221,7 +221,9 @@ class _Comparison:
                 inputs = self._run_twice(replace(self._outline, layers=tuple(layers)), index, inputs, first)
             if index < len(layers) - 1:
                 log, names = read_json(inputs[-1])
-                layers[index] = replace(layers[index], usual=(len(log), tuple(names)), kind=self._kind)
+                layers[index] = replace(
+                    layers[index], usual=(len(log), tuple(names)), kind=self._kind, may_skip_replay=bool(self._kind)
+                )
         return replace(self._outline, layers=tuple(layers), usual_log=tuple(log))
 
     def _run_twice(self, outline: Outline, index: int, inputs: Sequence[Any], first: int) -> Any:
@@ -237,7 +239,7 @@ class _Comparison:
             is_last = index == len(outline.layers) - 1
             if is_last and (self._number != len(self._calls) - 1 or hashes_of(outputs) != self._calls[-1].results):
                 raise self._differs()
-        self._kind = piece.shortcut.kind() if piece.shortcut else ""
+        self._kind = "".join(shortcut.kind() for shortcut in piece.shortcuts.known.values())
         return () if is_last else tree_map_only(Tensor, lambda t: t.detach().requires_grad_(t.requires_grad), outputs)
 
     def _forward(self, piece: Callable[..., Any], inputs: Sequence[Any]) -> Any:

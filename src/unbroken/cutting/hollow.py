@@ -92,7 +92,7 @@ class Hollow:
     def _pending_initializer(self, model: nn.Module) -> Callable[[], object] | None:
         """torchtitan's models leave it to the trainer to call `init_weights`. A builder's own values must stay."""
         method = getattr(model, "init_weights", None)
-        if not inspect.ismethod(method) or self._has_own_values:
+        if not inspect.ismethod(method) or self._has_own_values or self._tape.has_loaded:
             return None
         own = inspect.unwrap(method.__func__).__code__
         if any(code is own or code.co_name in _LOADING for code in self._callers.values()):

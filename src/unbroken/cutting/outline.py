@@ -16,7 +16,7 @@ class Layer(msgspec.Struct, frozen=True):
     """The names of the values that later layers need in training."""
     passes_on_in_eval: frozenset[str] = frozenset()
     may_skip_replay: bool = True
-    """False if the model's `forward` prepares the call of the block by more than its arguments."""
+    """False if its pass is more than the call of one module with its arguments."""
     usual: tuple[int, tuple[str, ...]] | None = None
     """For the first micro-batch: how long the log is after this layer, and the names of the values that it returns."""
     kind: str = ""

@@ -4,20 +4,21 @@ import inspect
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from functools import partial
-from operator import attrgetter
+from operator import attrgetter, is_
 from typing import Any
 
 import torch
 from torch import Tensor, nn
 from torch.utils.checkpoint import checkpoint
 
-from unbroken.cutting.attributes import changed, closures_of, gradients_in, shared_objects, snapshot
+from unbroken.cutting.attributes import closures_of, globals_of, gradients_in, items_in, shared_objects, snapshot
 from unbroken.cutting.calls import Anatomy, Call
 from unbroken.cutting.outline import Outline
 from unbroken.cutting.replay import MODES, Make, Passed, Replay
 from unbroken.cutting.shell import ancestors, cannot_cut, hold, line_in
-from unbroken.cutting.shortcut import Shortcut, has_log
+from unbroken.cutting.shortcut import Shortcut, Shortcuts, has_log
 from unbroken.cutting.values import Values
+from unbroken.device.host import memory_of
 from unbroken.device.interface import default_device
 from unbroken.numerics.execution import CompiledCall
 from unbroken.numerics.outputs import checked_outputs
@@ -47,7 +48,7 @@ def attributes_of(anatomy: Anatomy, outline: Outline, index: int) -> dict[str, s
     registered = [path for path, (owner, attribute) in places.items() if attribute not in vars(owner)]
     for path in (*layer.modules, *registered):
         name = path.replace(".", "_")
-        while name in names or name in dir(Piece) or name in vars(nn.Module()) or not name[0].isalpha():
+        while name in (*names, "shortcuts", *dir(Piece)) or name in vars(nn.Module()) or not name[0].isalpha():
             name = f"own_{name}"
         names[name] = path
     return names
@@ -62,15 +63,13 @@ def _uses(model: nn.Module) -> dict[str, list[str]]:
     return {path: by_tensor[tensor] for path, tensor in named}
 
 
-def _settings_of(call: Call) -> dict[str, list[Any]]:
-    modules = dict(call.function.named_modules()) if isinstance(call.function, nn.Module) else {}
-    return snapshot(modules) | {f"{path}.training": [module.training] for path, module in modules.items()}
+def _are_same(one: Sequence[Any], other: Sequence[Any]) -> bool:
+    return len(one) == len(other) and all(map(is_, one, other))
 
 
 class Piece(nn.Module):
     compiled_call: CompiledCall | None = None
     """Set for `Job.compile`. Only the model's modules use it, since a replay cannot be one graph."""
-    shortcut: Shortcut | None = None
     _around_call: Callable[[str, Callable[[], Any]], Any] | None = None
     """For the preflight's comparison: makes each call of this layer, and is given its key."""
 
@@ -81,6 +80,7 @@ class Piece(nn.Module):
         self._units = {path: model.get_submodule(path) for path in outline.units}
         self._weights = {path: anatomy.tensors_of(unit) & anatomy.parameters for path, unit in self._units.items()}
         self._may_skip_replay = 0 < index < len(outline.layers) - 1 and outline.layers[index].may_skip_replay
+        self.shortcuts = Shortcuts()
         self._device_type = default_device().torch_device.type
         self._in_eval_mode = [module for module in model.modules() if model.training and not module.training]
         hold(self, model, paths)
@@ -98,6 +98,8 @@ class Piece(nn.Module):
             if unit in own
         }
         """By unit: what it shares with `forward`, and the hooks that it was built with."""
+        self._outer = list(outer.values())
+        self._nearby = outer | {f"own.{path}": module for path, module in self.named_modules() if path}
         self.train()
 
     def train(self, mode: bool = True) -> "Piece":
@@ -109,38 +111,59 @@ class Piece(nn.Module):
         return self
 
     def forward(self, *inputs: Any) -> Any:
-        state = self.training, torch.is_grad_enabled(), torch.is_autocast_enabled(self._device_type)
-        if (known := self.shortcut) is None or not known.applies(inputs, state):
-            return self._replay_and_learn(inputs, state)
+        log = bytes(memory_of(inputs[-1])) if self._may_skip_replay and has_log(inputs) else None
+        key = log, self.training, torch.is_grad_enabled(), torch.is_autocast_enabled(self._device_type)
+        if (known := self.shortcuts.known.get(key)) is None or not known.is_current():
+            return (
+                self._replay_and_learn(inputs, key)
+                if self._may_skip_replay
+                else self._run(inputs, self._make_watched)[0]
+            )
         make = self._make_watched if self._shared[known.call.name][0] else self._make
         result = make(known.call, known.key, *known.arguments_for(inputs))
         if (outputs := known.outputs_for(inputs, result)) is not None:
             return outputs
         results = [result]
+        self.shortcuts.clear()
         return self._run(inputs, lambda *call: results.pop() if results else self._make_watched(*call))[0]
 
-    def _replay_and_learn(self, inputs: Sequence[Any], state: tuple[bool, bool, bool]) -> Any:
-        self.shortcut, asked, made = None, times_asked(), list[tuple[Call, str, Any]]()
-        states, settings = {state}, list[dict[str, list[Any]]]()
+    def _replay_and_learn(self, inputs: Sequence[Any], key: tuple[Any, ...]) -> Any:
+        asked, made, modes = times_asked(), list[tuple[Call, str, Any]](), {key[1:]}
+        settings = [self._settings()]
+        """Before the replay, and before and after its first call."""
 
-        def make(call: Call, key: str, *arguments: Any) -> Any:
+        def make(call: Call, name: str, *arguments: Any) -> Any:
             nonlocal asked
-            states.add((self.training, torch.is_grad_enabled(), torch.is_autocast_enabled(self._device_type)))
-            before = times_asked()
-            made.append((call, key, self._make_watched(call, key, *arguments)))
+            modes.add((self.training, torch.is_grad_enabled(), torch.is_autocast_enabled(self._device_type)))
+            settings.extend([] if made else [self._settings()])
+            before, result = times_asked(), self._make_watched(call, name, *arguments)
             asked += times_asked() - before  # Only `forward` itself must not depend on the step.
-            settings.append(_settings_of(call) if self._may_skip_replay and len(made) == 1 else {})
-            return made[-1][2]
+            settings.extend([] if made else [self._settings()])
+            made.append((call, name, result))
+            return result
 
         outputs, values = self._run(inputs, make)
-        if self._may_skip_replay and len(made) == len(states) == 1 and times_asked() == asked:
-            call, given = made[0][0], set(map(id, inputs))
-            computed = (one for one in call.operands if id(one) not in given and (one.grad_fn or values.name_of(one)))
-            is_replaceable = self._anatomy.written.intersection(map(self._anatomy.paths.get, map(id, call.operands)))
-            is_prepared = changed(settings[0], _settings_of(call))  # `forward` has put a setting back afterwards.
-            if call.is_unit and not (call.left or is_replaceable or is_prepared) and next(computed, None) is None:
-                self.shortcut = Shortcut.of(*made[0], inputs, checked_outputs(outputs, ""), state)
+        is_plain = len(made) == len(modes) == 1 and times_asked() == asked and _are_same(settings[2], self._settings())
+        if not (is_plain and _are_same(*settings[:2])):  # The others were for the settings that `forward` has changed.
+            self.shortcuts.clear()
+        if is_plain and self._takes_only_inputs_and_constants(made[0][0], inputs, values):
+            shortcut = Shortcut.of(*made[0], inputs, checked_outputs(outputs, ""))
+            if shortcut:
+                self.shortcuts.add(key, shortcut, self._anatomy.paths)
         return outputs
+
+    def _settings(self) -> list[Any]:
+        """All that `forward` could set for this layer's modules, beside their arguments."""
+        found = [value for values in snapshot(self._nearby).values() for value in values]
+        found += [module.training for module in self._nearby.values()]
+        shared = [one for objects, _ in self._shared.values() for one in objects]
+        return [*found, *items_in(shared), *(value for module in self._outer for value in globals_of(module))]
+
+    def _takes_only_inputs_and_constants(self, call: Call, inputs: Sequence[Any], values: Values) -> bool:
+        others = [one for one in call.operands if not any(one is given for given in inputs)]
+        may_be_replaced = any(self._anatomy.paths.get(id(one)) in self._anatomy.written for one in others)
+        is_computed = any(one.grad_fn or values.name_of(one) for one in others)
+        return call.is_unit and not (call.left or may_be_replaced or is_computed)
 
     def _run(self, inputs: Sequence[Any], make: Make) -> tuple[Any, Values]:
         for name, path in self._held.items():  # A tied weight has been replaced since the layer was built.

@@ -1,27 +1,25 @@
-"""Spares a layer the replay if its last pass was only the call of one module, and the next has the same log."""
+"""Spares a layer the replay if a pass was only the call of one module, for later passes with the same log."""
 
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from dataclasses import dataclass
 from typing import Any
 
 import torch
 from torch import Tensor
 
-from unbroken.cutting.calls import Call
+from unbroken.cutting.calls import Call, whole_of
 from unbroken.cutting.values import PLAIN, tensors_in
 from unbroken.numerics.digests import digest
 from unbroken.torch_private import version_of
 
 _UNKNOWN = object()
+_MOST_SHORTCUTS, _MOST_BYTES = 1024, 4 << 20
 
 
 @dataclass(slots=True)
 class Shortcut:
     """It works on a layer's inputs and outputs as they are packed. Each line of Python costs 0.1% of a small block."""
 
-    log: Tensor | None
-    """The last input, if the log was not the usual one."""
-    state: object
     call: Call
     """With None for each argument that is an input of the layer."""
     key: str
@@ -35,9 +33,7 @@ class Shortcut:
     """Each is a position among the inputs followed by the result's tensors, or else the output itself."""
 
     @staticmethod
-    def of(
-        call: Call, key: str, result: Any, inputs: Sequence[Any], outputs: Sequence[Any], state: object
-    ) -> "Shortcut | None":
+    def of(call: Call, key: str, result: Any, inputs: Sequence[Any], outputs: Sequence[Any]) -> "Shortcut | None":
         """None unless each argument is an input or a constant. `call.operands` must not have other values."""
         places = {id(tensor): place for place, tensor in enumerate(inputs) if tensor is not None}
         given: dict[Any, Any] = dict(enumerate(call.args)) | call.kwargs
@@ -56,18 +52,15 @@ class Shortcut:
             return None
         args, kwargs = [given[place] for place in range(len(call.args))], {name: given[name] for name in call.kwargs}
         empty = Call(call.name, call.function, args, kwargs, [], is_unit=True, is_checkpointed=call.is_checkpointed)
-        log, before = inputs[-1] if has_log(inputs) else None, [versions[id(one)] for one in constants]
-        return Shortcut(log, state, empty, key, arguments, constants, before, form, found)
+        before = [versions[id(one)] for one in constants]
+        return Shortcut(empty, key, arguments, constants, before, form, found)
 
     def kind(self) -> str:
         places = [one for one in self.outputs if type(one) is int]
         return digest(repr((self.arguments, [one.shape for one in self.constants], self.form, places)).encode())
 
-    def applies(self, inputs: Sequence[Any], state: object) -> bool:
-        if state != self.state or has_log(inputs) == (self.log is None):
-            return False
-        is_same_log = self.log is None or torch.equal(self.log, inputs[-1])
-        return is_same_log and (not self.constants or list(map(version_of, self.constants)) == self.versions)
+    def is_current(self) -> bool:
+        return not self.constants or list(map(version_of, self.constants)) == self.versions
 
     def arguments_for(self, inputs: Sequence[Any]) -> tuple[list[Any], dict[str, Any]]:
         args, kwargs = list(self.call.args), dict(self.call.kwargs)
@@ -87,6 +80,24 @@ class Shortcut:
         tensors = (*inputs, *tensors_in(result))
         outputs = [tensors[one] if type(one) is int else one for one in self.outputs]
         return outputs[0] if len(outputs) == 1 else tuple(outputs)
+
+
+class Shortcuts:
+    """By the log and the mode that each is for. Padded batches have a log for each length."""
+
+    def __init__(self) -> None:
+        self.known: dict[object, Shortcut] = {}
+        self._bytes = 0
+
+    def add(self, key: object, shortcut: Shortcut, held: Container[int]) -> None:
+        """The latest is always kept. `held` has the `id` of each tensor that the model holds anyway."""
+        size = sum(constant.nbytes for constant in shortcut.constants if id(whole_of(constant)) not in held)
+        if len(self.known) >= _MOST_SHORTCUTS or self._bytes + size > _MOST_BYTES:
+            self.clear()
+        self.known[key], self._bytes = shortcut, self._bytes + size
+
+    def clear(self) -> None:
+        self.known, self._bytes = {}, 0
 
 
 def has_log(packed: Sequence[Any]) -> bool:
