@@ -122,3 +122,16 @@ def test_init_weights_leaves_alone_what_the_constructor_loads() -> None:
 
     table = torch.full((modules.VOCABULARY, modules.WIDTH), 0.5)
     assert torch.equal(state_of(Pretrained)["tok_embeddings.weight"], table)
+
+
+def test_a_constructor_may_leave_its_init_weights_out() -> None:
+    class Optional(modules.Base):
+        def __init__(self, skip: bool = True) -> None:
+            super().__init__()
+            if not skip:
+                self.init_weights()
+
+        def init_weights(self) -> None:
+            nn.init.zeros_(self.head.weight)
+
+    assert state_of(Optional)["head.weight"].all()

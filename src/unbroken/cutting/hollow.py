@@ -94,6 +94,9 @@ class Hollow:
         method = getattr(model, "init_weights", None)
         if not inspect.ismethod(method) or self._has_own_values or self._tape.has_loaded:
             return None
+        constructor = getattr(inspect.unwrap(type(model).__init__), "__code__", None)
+        if self._has_constructed and constructor and "init_weights" in constructor.co_names:
+            return None  # The model has decided that by itself, as timm's do.
         own = inspect.unwrap(method.__func__).__code__
         if any(code is own or code.co_name in _LOADING for code in self._callers.values()):
             return None
