@@ -1785,3 +1785,12 @@ No second reader has checked these yet.
 | `test_lent_data_is_never_overwritten_while_it_is_in_use_and_its_room_comes_back` | Deleted with the mechanism: a receiver now always copies out of the shared buffer. New tests cover loans that change, are refused or outlive their bucket. |
 | `test_the_workers_of_one_host_sum_many_segments_at_once` | Its slices are smaller, so that there are still over five segments. It now runs with copied, lent and mixed buckets. |
 | The simulation's `Bucket` and `Transport` | Only their signatures follow the real ones. **The simulation never lends,** so only tests with real processes cover that under faults. |
+
+## Spares and sites
+
+No independent reader has checked these yet. See [newcomers-and-churn.md](newcomers-and-churn.md).
+
+| test | change |
+|---|---|
+| `tests/simulation/checks/settling.py` | It demanded a place for every healthy worker, but a newcomer that would slow the run must now stay a spare. It excuses a worker only if the coordinator hears it, its machine has no place, and every stage already has three machines and a worker for each micro-batch. Seed 7000000042, with the faults of `test_a_coordinator_without_a_store_stays_while_etcd_is_away`, needs that. |
+| `tests/simulation/pools.py` | The seeds from 60,500,000,000 on also draw sites. Earlier seeds keep their faults. |

@@ -1,4 +1,7 @@
-"""Checks liveness in a run with no last step: every healthy worker ends up in a layout, and that layout stays."""
+"""Checks liveness in a run with no last step: every healthy worker ends up in a layout, and that layout stays.
+
+A worker may stay a spare only if it could add neither speed nor safety.
+"""
 
 from typing import TYPE_CHECKING
 
@@ -38,7 +41,7 @@ class SettlingCheck:
         missing = [
             w.name for host in hosts for w in host.workers if w.name not in placed and w.name not in permanently_hit
         ]
-        if missing:
+        if missing and not self._has_no_use_for(missing, leader):
             self.obstacle = f"{', '.join(missing)} still had no place at {run.world.now:.0f} s"
             self._stable_since.pop(command.seq.generation, None)
             return
@@ -47,3 +50,10 @@ class SettlingCheck:
         if run.world.now - since > _STABLE_SECONDS and step - first > _STABLE_STEPS and not self.settled:
             self.settled = True
             run.world.note("", "layout settled with everyone in it")
+
+    def _has_no_use_for(self, spares: list[str], leader: "Leader") -> bool:
+        """Every stage has a worker for each micro-batch and three machines, and the spares' machines have no place."""
+        layout, micro_batches = leader.machine.balancer.layout, self._run.scenario.shape.micro_batches
+        is_full = all(len(g) >= micro_batches and len(set(map(m.machine_of, g))) >= 3 for g in layout.dp_groups)
+        is_known = all(spare in leader.machine.membership.live for spare in spares)
+        return is_full and is_known and set(map(m.machine_of, spares)).isdisjoint(map(m.machine_of, layout.workers))
