@@ -99,3 +99,15 @@ def test_the_first_layout_waits_for_hosts_that_are_starting(
         if isinstance(harness.machine.command, m.Assign):
             break
     assert harness.machine.membership.now == pytest.approx(seconds, abs=0.6)
+
+
+@pytest.mark.parametrize("has_finished", [False, True])
+def test_a_successor_does_not_take_the_workers_of_a_finished_run_for_dead(has_finished: bool) -> None:
+    machine, never = CoordinatorHarness().machine, m.SequenceNumber(0, 0)
+    machine.tick(0, 0)
+    table = m.Sightings(0, {"a-0-0": m.Sighting(0, False, 0)})
+    machine.hear_host(m.HostHeartbeat("b", 0, never, pulse=m.Pulse("b"), sightings=table))
+    machine.hear_host(m.HostHeartbeat("a", 0, never, pulse=m.Pulse("a"), has_finished=has_finished))
+    machine.tick(0.1, 0.1)
+    evictions = machine.membership.evictions
+    assert {*evictions.announced, *evictions.withheld} == (set() if has_finished else {"a-0-0"})

@@ -341,7 +341,8 @@ class Supervisor:
         )
         is_frozen = self.workers.has_frozen_worker(now)
         heartbeat = replace(heartbeat, setbacks=self.workers.setbacks.current, has_frozen_worker=is_frozen)
-        self.client.connections.send(replace(heartbeat, checks=self._checks), now, self.client.is_lost)
+        heartbeat = replace(heartbeat, checks=self._checks, has_finished=isinstance(self._ended, events.Finished))
+        self.client.connections.send(heartbeat, now, self.client.is_lost)
 
 
 def _first_in_doubt(event: events.Event | None) -> float:

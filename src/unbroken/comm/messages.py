@@ -997,6 +997,8 @@ class HostHeartbeat(_Message, frozen=True, omit_defaults=True):
     """This and the next two are set only if the host may know something that the coordinator does not."""
     stamp: Stamp | None = None
     watchers: dict[str, str] = {}
+    has_finished: bool = False
+    """Whether the host has heard that the run has finished. Its workers then exit on purpose."""
 
 
 class RouteTable(msgspec.Struct, frozen=True):

@@ -382,6 +382,8 @@ class Coordinator:
         self.watchers.hear(heartbeat)
         self.recovery.stalls.hear_host(heartbeat)
         self.membership.hear_host(heartbeat.pulse)
+        if heartbeat.has_finished:  # A host that missed the end has elected this coordinator.
+            self.rendezvous.found_finished()
         if heartbeat.sightings and not self.ended:
             # A host that has not heard this coordinator yet made its copy at some time after the election.
             stamp = heartbeat.stamp
