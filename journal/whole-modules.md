@@ -47,7 +47,7 @@ On 32 cores, `benchmarks/whole_module.py` trained local-12's GPT both ways at on
 
 That is within the noise. In one process, the passes took 4% longer with the first shortcut, which described each result as the log does, and 1.6 to 2.5% with the present one.
 A block whose pass is one call skips the replay for any log that it has met. With only the last log kept, every new length cost it 1.7 ms, or 13% of this GPT's passes. A block still pays that for each log once, and always
-if `forward` computes between the blocks, or if its masks for all lengths exceed 4 MiB. The first and last layers always replay, so that `forward`'s own logging runs: they pay 0.6 and 1.4 ms.
+if `forward` computes between the blocks or may set something that they read, or if its masks for all lengths exceed 4 MiB. The first and last layers always replay, so that `forward`'s own logging runs: they pay 0.6 and 1.4 ms.
 
 Step 1 came after 23 to 27 s, against 10 s, since every block had its own class and so got every check. Like blocks now share their checks. `reference` then started in 14 s against 9 s, on a busy machine. The rest is the trial and the comparison, which a later host now takes over with the first one's verdict.
 
@@ -56,6 +56,7 @@ Step 1 came after 23 to 27 s, against 10 s, since every block had its own class 
 - **The trial can tell which attributes a block leaves.** An independent test had a block that sets `self.aux` only for some batches, and a hook that fills the parent's dictionary for later steps. Both losses were dropped in silence.
   The attributes that a call may set now come from its code. Each is logged, or else has a value in other layers that stops the run if it is used.
   The same test then lost late losses in an object among the arguments, and in a global. The first is now logged, and the second stops the run. A plain number that a block writes to a global only after step 1 is still not seen.
+- **Comparing attributes shows what `forward` has set.** With a shortcut for each length, a buffer that `forward` rebinds by the length went stale, and the loss was off by 4%. Now `forward`'s code decides.
 - **A layer meets only inputs of its own mode and step.** The checks give it others. It now replays in the log's mode, and another branch is an ordinary error of the pass.
 - **An `autograd.Function` can be seen through.** It gives its results their gradient afterwards, so it is one call.
 - **`torch.utils.checkpoint` can stay.** Its backward pass would call other layers' blocks, so each module within it gets its own instead.

@@ -74,3 +74,9 @@ def test_a_module_follows_its_own_plain_loop(name: str) -> None:
     expected = plain_loop(job, whole_model(job, initial_state(layered)))
     curve, _ = inprocess.train(layered)
     torch.testing.assert_close([point[:2] for point in curve], expected, rtol=1e-5, atol=1e-5)
+
+
+@pytest.mark.parametrize(("name", "is_plain"), [("nanogpt", True), ("llama", True), ("vit", True), ("switched", False)])
+def test_a_plain_block_needs_no_replay(name: str, is_plain: bool) -> None:
+    outline = find_outline(empty_model(modules.job(name)))
+    assert [layer.may_skip_replay for layer in outline.layers[1:-1]] == [is_plain] * modules.DEPTH

@@ -2,6 +2,7 @@
 
 import math
 from collections import OrderedDict
+from contextvars import ContextVar
 from dataclasses import dataclass
 from functools import partial
 from types import SimpleNamespace
@@ -15,6 +16,8 @@ from torch.utils.checkpoint import checkpoint, checkpoint_sequential
 from unbroken import Job, accumulate, current_step
 
 VOCABULARY, LENGTH, WIDTH, HEADS, DEPTH = 200, 12, 48, 4, 3
+
+SCALE = ContextVar("scale")
 
 
 def mlp(width=WIDTH):
@@ -507,18 +510,17 @@ class Deep(Masked):
 
 
 class ByLength(Base):
-    """It tells its blocks the length in an attribute, and takes padded batches."""
+    """It tells its blocks the length in a variable of the context, and takes padded batches."""
 
     class Inner(Block):
         def forward(self, x):
-            return super().forward(x * self.scale)
+            return super().forward(x * SCALE.get())
 
     def __init__(self):
         super().__init__(self.Inner)
 
     def forward(self, input_ids, attention_mask):
-        for block in self.blocks:
-            block.scale = 12 / input_ids.shape[1]
+        SCALE.set(12 / input_ids.shape[1])
         return super().forward(input_ids)
 
 

@@ -12,6 +12,7 @@ import inspect
 from argparse import Namespace
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
+from contextvars import ContextVar
 from functools import cache
 from itertools import islice
 from types import CodeType, FunctionType, SimpleNamespace
@@ -28,7 +29,8 @@ from unbroken.torch_private import CALL_OVERRIDE, forward_hooks
 
 _ABSENT = object()
 _INTERNAL = frozenset([*vars(nn.Module()), CALL_OVERRIDE])
-_CHANGING_METHODS = ("append", "extend", "insert", "update", "setdefault")
+_CHANGING_METHODS = ("append", "extend", "insert", "update", "setdefault", "set", "add")
+_OURS = ("torch", "unbroken", "numpy")
 _MOST_ITEMS = 1000
 _OPERATORS = ("add", "sub", "mul", "truediv", "floordiv", "mod", "pow", "matmul", "and", "or")
 _USES = (
@@ -46,14 +48,16 @@ def assignable(unit: nn.Module, path: str, outer: Mapping[str, nn.Module]) -> se
     modules = dict(unit.named_modules(prefix=path))
     hooks = [hook.__code__ for module in modules.values() for hook in _functions(forward_hooks(module))]
     own = {path: [one.__code__ for one in _functions_of_a_pass(type(module))] for path, module in modules.items()}
-    found = {f"{prefix}.{name}" for prefix, codes in own.items() for code in codes for name in _stored(code)}
+    found = {
+        f"{prefix}.{name}" for prefix, codes in own.items() for code in codes for name in _stored(code, "STORE_ATTR")
+    }
     found |= _changed_by([*hooks, *(code for codes in own.values() for code in codes)], modules)
     found |= _changed_by(hooks, outer)
     return {path for path in found if _is_plain_attribute({**outer, **modules}, path)}
 
 
 def _changed_by(codes: list[CodeType], modules: Mapping[str, nn.Module]) -> set[str]:
-    stored = {name for code in codes for name in _stored(code)}
+    stored = {name for code in codes for name in _stored(code, "STORE_ATTR")}
     named = {name for code in codes for name in names_in(code).attributes}
     near_a_change = {name for code in filter(_changes_a_container, codes) for name in names_in(code).attributes}
 
@@ -88,6 +92,33 @@ def shared_objects(unit: nn.Module, outer: Iterable[nn.Module]) -> list[Any]:
 
     of_outer = reached(outer)
     return [one for key, one in reached(unit.modules()).items() if key in of_outer] if of_outer else []
+
+
+def may_prepare(around: Iterable[nn.Module], held: Iterable[nn.Module]) -> bool:
+    """Whether the code `around` the blocks may set something that the `held` modules read. It must then always run."""
+    (writers, of_writers), (readers, of_readers) = _code_and_objects(around), _code_and_objects(held := list(held))
+    stored = {name for code in writers for name in _stored(code, "STORE_ATTR", "STORE_GLOBAL")}
+    for names in map(names_in, writers):
+        stored |= names.texts if "setattr" in names.globals or "register_buffer" in names.attributes else set()
+    read = {name for code in readers for name in (*names_in(code).attributes, *names_in(code).globals)}
+    read.update(*map(vars, held))
+    return not stored.isdisjoint(read) or (any(map(_changes_a_container, writers)) and bool(of_writers & of_readers))
+
+
+def _code_and_objects(modules: Iterable[nn.Module]) -> tuple[set[CodeType], set[int]]:
+    """Of their passes, with the functions that those name, and the `id` of each mutable object that they reach."""
+    due: list[Any] = []
+    for module in modules:
+        due += _functions_of_a_pass(type(module))
+        due += (value for name, value in vars(module).items() if name not in _INTERNAL)
+    functions, objects = set[FunctionType](), set[int]()
+    for value in due:
+        if isinstance(value, list | dict | set | ContextVar) or _is_plain_object(value):
+            objects.add(id(value))
+        for function in (one for one in _functions([value] * callable(value)) if one not in functions):
+            functions.add(function)
+            due += (*map(function.__globals__.get, names_in(function.__code__).globals), *closures_of([function]))
+    return {function.__code__ for function in functions}, objects
 
 
 def globals_of(module: nn.Module) -> list[Any]:
@@ -152,13 +183,13 @@ def _functions_of_a_pass(kind: type) -> list[FunctionType]:
 
 def _functions(values: Iterable[Any]) -> list[FunctionType]:
     found = (inspect.unwrap(getattr(value, "func", getattr(value, "__func__", value))) for value in values)
-    return [one for one in found if isinstance(one, FunctionType) and package_of(one).split(".")[0] != "torch"]
+    return [one for one in found if isinstance(one, FunctionType) and package_of(one).split(".")[0] not in _OURS]
 
 
 @cache
-def _stored(code: CodeType) -> frozenset[str]:
-    own = frozenset(one.argval for one in dis.get_instructions(code) if one.opname == "STORE_ATTR")
-    return own.union(*(_stored(inner) for inner in code.co_consts if isinstance(inner, CodeType)))
+def _stored(code: CodeType, *instructions: str) -> frozenset[str]:
+    own = frozenset(one.argval for one in dis.get_instructions(code) if one.opname in instructions)
+    return own.union(*(_stored(inner, *instructions) for inner in code.co_consts if isinstance(inner, CodeType)))
 
 
 def snapshot(modules: Mapping[str, nn.Module]) -> dict[str, list[Any]]:

@@ -11,7 +11,15 @@ import torch
 from torch import Tensor, nn
 from torch.utils.checkpoint import checkpoint
 
-from unbroken.cutting.attributes import closures_of, globals_of, gradients_in, items_in, shared_objects, snapshot
+from unbroken.cutting.attributes import (
+    closures_of,
+    globals_of,
+    gradients_in,
+    items_in,
+    may_prepare,
+    shared_objects,
+    snapshot,
+)
 from unbroken.cutting.calls import Anatomy, Call
 from unbroken.cutting.outline import Outline
 from unbroken.cutting.replay import MODES, Make, Passed, Replay
@@ -100,6 +108,7 @@ class Piece(nn.Module):
         """By unit: what it shares with `forward`, and the hooks that it was built with."""
         self._outer = list(outer.values())
         self._nearby = outer | {f"own.{path}": module for path, module in self.named_modules() if path}
+        self._may_skip_replay = self._may_skip_replay and not may_prepare((outer | plain).values(), own - {self})
         self.train()
 
     def train(self, mode: bool = True) -> "Piece":

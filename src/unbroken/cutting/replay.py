@@ -112,7 +112,7 @@ class Replay(Observer):
         layer, values = self._outline.layers[self._index], self.values
         wanted = layer.passes_on if self.anatomy.model.training else layer.passes_on_in_eval
         new = values.by_name.keys() - self._outline.seen
-        losses = (name for name in new if values.by_name[name].requires_grad and values.by_name[name].numel() == 1)
+        losses = (name for name in new if _looks_like_a_loss(values.by_name[name]))
         names = wanted.union(map(values.name_of, self._needed), self._kept, losses) - values.absent
         return Passed(tuple(self._log), {name: tensor for name, tensor in values.by_name.items() if name in names})
 
@@ -230,6 +230,10 @@ class Replay(Observer):
 
     def _refusal(self, reason: str) -> Refused:
         return _refusal(self.anatomy.model, reason)
+
+
+def _looks_like_a_loss(tensor: Tensor) -> bool:
+    return tensor.is_floating_point() and tensor.numel() == 1
 
 
 def _refusal(model: nn.Module, reason: str) -> Refused:

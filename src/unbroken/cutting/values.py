@@ -134,8 +134,9 @@ class Values:
             case ["dataclass", pairs, path]:
                 return _class_at(path)(**{key: mimic(item) for key, item in pairs})
             case ["sequence", items, path]:
-                kind = _class_at(path)
-                return getattr(kind, "_make", kind)(list(map(mimic, items)))
+                kind, items = _class_at(path), list(map(mimic, items))
+                is_named_tuple = hasattr(kind, "__match_args__") and not hasattr(kind, "n_fields")  # Not one of C's.
+                return kind(*items) if is_named_tuple else kind(items)
             case [kind, items] if kind in _CONTAINERS:
                 return _CONTAINERS[kind](map(mimic, items))
         raise CannotMimic(form[1])
