@@ -759,6 +759,7 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 | [`--retract` let a machine that had been caught compute the retracted steps alone](retract-lifts-a-bar.md) | fixed |
 | [`verify` failed a sound run for the losses of an attempt that a tie had discarded](verify-counts-a-tied-attempt.md) | fixed |
 | [`verify` failed a sound run whose replicas had been corrupt long before](verify-distrusts-a-worker-for-good.md) | fixed |
+| [A paused run's stop saved, but reported no `saved` event](poll-swallows-a-stop-s-saved-event.md) | fixed |
 | [A cluster that was frozen for 10 s lost its unsaved steps to a starting host](frozen-cluster-loses-the-run.md) | fixed |
 | [A store that was full for 10 s cost the checkpoint that is kept for silent hosts](full-store-drops-the-reserve.md) | fixed |
 | [A second bad machine could still end the run](second-bad-machine-ends-the-run.md) | fixed |

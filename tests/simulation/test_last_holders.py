@@ -7,6 +7,7 @@ from tests.simulation.script import JITTERS, Script, scenario
 from tests.simulation.worker import Worker
 from tests.simulation.world import DEADLINE
 from unbroken import events
+from unbroken.checkpoint import catalog
 from unbroken.comm import messages as m
 from unbroken.comm.settings import Cadence
 from unbroken.coordinator.effects import FindCheckpoint
@@ -162,3 +163,20 @@ def test_two_broken_links_leave_each_stage_a_holder(is_crossed: bool, delay: flo
     script.wait(2 * DEADLINE)
     script.until_event(events.Stepped)
     assert len(script.evicted()) == 2 and not script.events(events.Restored)
+
+
+@pytest.mark.parametrize("seed", JITTERS)
+def test_a_stop_is_reported_as_saved_although_a_poll_finds_its_checkpoint_first(seed: int) -> None:
+    script, _ = _unsaved(seed, (0, 1, 1))
+    one, other = workers = list(script.run.workers.values())
+    script.declare("cut_pair", "leave", "bad_network")
+    script.cut([one.name], [other.name])
+    script.until_event(events.Paused)
+    for worker in workers:
+        worker.leave()
+    script.until(lambda: catalog.saved_steps(script.run.storage.files))
+    heal = script.cut([one.name, other.name], [script.leader.name], both_ways=False)
+    script.leader.machine.recovery.restore.request()
+    script.until(lambda: script.leader.machine.log.saved)
+    heal()
+    _expect_a_saved_stop(script, workers)

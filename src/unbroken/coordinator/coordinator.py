@@ -552,9 +552,9 @@ class Coordinator:
             refusal = describe_beyond_the_end(checkpoint.step, steps)
             self.out.request(Resign(m.term_of(self.config.generation), refusal=refusal))
         elif not isinstance(checkpoint, UnbrokenError):
-            restore.take_answer(checkpoint)
             if checkpoint:
                 self.stop.found(checkpoint)
+            restore.take_answer(checkpoint)
             if checkpoint and checkpoint.step == steps and not self.evaluations.final_is_owed:
                 self.commit.finish(checkpoint)
             self.commit.advance()

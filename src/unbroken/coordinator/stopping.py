@@ -134,7 +134,13 @@ class Stop:
                 del self._evicted[worker]
 
     def found(self, newest: Manifest) -> None:
-        """Reports an emergency checkpoint if the store has no later one. A worker's word may be of any age."""
+        """Reports an emergency checkpoint if the store has no later one. A worker's word may be of any age.
+
+        Call it before the log has the answer. A paused run's poll may find the checkpoint before any worker names it.
+        """
+        if self.is_emergency and self.log.last and self.log.saved < newest.step >= self.log.last.step:
+            self.evaluations.save_first(newest.step)
+            self._unreported_step = max(self._unreported_step, newest.step)
         if newest.step == self._unreported_step >= self.log.saved:
             self.out.emit(events.Saved(self.out.wall, newest.step, newest.path))
         if newest.step >= self._unreported_step:
