@@ -1776,6 +1776,9 @@ No independent reader has checked these yet. See [rerouting.md](rerouting.md).
 | `transient_error_between_two_of_a_bad_host` | Its transient error now names micro-batch 0. It had relied on a repair running that one first, above the in-flight limit. |
 | `test_a_late_input_delays_no_other` | A late input no longer keeps a place within the limit. |
 
+`test_an_evaluation_keeps_to_a_plan_for_lockstep` had a limit of 820 MiB, which was 1 or 2 MiB above what the planner demands, so it failed whenever the imports grew. It now takes the planner's least figure plus 2 MiB, and bounds the part beside PyTorch's.
+Its failure did show a real cost: a start had stopped collecting garbage, which saved 0.3 s and took 6 MiB in every worker. We undid that.
+
 ## Lent sums
 
 No second reader has checked these yet.
@@ -1785,3 +1788,12 @@ No second reader has checked these yet.
 | `test_lent_data_is_never_overwritten_while_it_is_in_use_and_its_room_comes_back` | Deleted with the mechanism: a receiver now always copies out of the shared buffer. New tests cover loans that change, are refused or outlive their bucket. |
 | `test_the_workers_of_one_host_sum_many_segments_at_once` | Its slices are smaller, so that there are still over five segments. It now runs with copied, lent and mixed buckets. |
 | The simulation's `Bucket` and `Transport` | Only their signatures follow the real ones. **The simulation never lends,** so only tests with real processes cover that under faults. |
+
+## Spares and sites
+
+No independent reader has checked these yet. See [newcomers-and-churn.md](newcomers-and-churn.md).
+
+| test | change |
+|---|---|
+| `tests/simulation/checks/settling.py` | It demanded a place for every healthy worker, but a newcomer that would slow the run must now stay a spare. It excuses a worker only if the coordinator hears it, its machine has no place, and every stage already has three machines and a worker for each micro-batch. Seed 7000000042, with the faults of `test_a_coordinator_without_a_store_stays_while_etcd_is_away`, needs that. |
+| `tests/simulation/pools.py` | The seeds from 60,500,000,000 on also draw sites. Earlier seeds keep their faults. |
