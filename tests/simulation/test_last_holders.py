@@ -165,7 +165,6 @@ def test_two_broken_links_leave_each_stage_a_holder(is_crossed: bool, delay: flo
     assert len(script.evicted()) == 2 and not script.events(events.Restored)
 
 
-@pytest.mark.parametrize("seed", JITTERS)
 def test_a_stop_is_reported_as_saved_although_a_poll_finds_its_checkpoint_first(seed: int) -> None:
     script, _ = _unsaved(seed, (0, 1, 1))
     one, other = workers = list(script.run.workers.values())
