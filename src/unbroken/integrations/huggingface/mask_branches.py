@@ -4,7 +4,8 @@ transformers asks a tensor whether the batch has padding or packed sequences, an
 The answers depend only on the model's mask, positions and shape. So they are read once, and then given again.
 """
 
-import sys
+import inspect
+from types import FrameType
 from typing import Any
 
 from torch import Tensor
@@ -20,9 +21,13 @@ class MaskBranches(TorchFunctionMode):
         self._answers, self._asked = answers, 0
 
     def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        if func is not Tensor.__bool__ or sys._getframe(1).f_globals is not vars(masking_utils):
+        if func is not Tensor.__bool__ or not _is_called_by_the_masks(inspect.currentframe()):
             return func(*args, **kwargs or {})
         if self._asked == len(self._answers):
             self._answers.append(func(*args))
         self._asked += 1
         return self._answers[self._asked - 1]
+
+
+def _is_called_by_the_masks(frame: FrameType | None) -> bool:
+    return bool(frame and frame.f_back and frame.f_back.f_globals is vars(masking_utils))
