@@ -1774,6 +1774,7 @@ No independent reader has checked these yet. See [rerouting.md](rerouting.md).
 | The simulation's faults in an offload | They also strike in a reroute, at two further points. A new planted bug loses a rerouted micro-batch's return address. |
 | The in-flight checks of `tests/simulation/instrumented.py` and `tests/plan/test_plans.py` | Stricter: a repair may no longer exceed the limit. |
 | `transient_error_between_two_of_a_bad_host` | Its transient error now names micro-batch 0. It had relied on a repair running that one first, above the in-flight limit. |
+| `test_two_hosts_with_wrong_updates_end_no_sound_job`, which is expected to fail | The bug is still open, but seed 47000000263 no longer reaches it. Seed 47000000899 does. |
 | `test_a_late_input_delays_no_other` | A late input no longer keeps a place within the limit. |
 
 ## Lent sums

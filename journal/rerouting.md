@@ -62,13 +62,17 @@ Commit `2c4226ba` switched the rules from step to step, in one run with cluster-
 
 Four steps took about 11 s, since a worker was suspected or came back, and two of those fell on the old rules. Without them the gain is 0.7%. The model expects 2 to 3% at this size, which this run neither shows nor rules out.
 
+**On one machine nothing changes.** In three pairs of runs side by side, local-12 was 1.00, 1.01 and 0.98 times as fast, and llama-12 0.93, 1.10 and 0.96, with the same bits. The run with 0.93 changed its layout once.
+Cluster-64 and short-64 were not run. The model gives them 1 to 3%.
+
 ## What stands in the way
 
 A host's speed hardly lasts: it correlates at 0.57 after 0.1 s, at 0.21 after 1 s, and at 0.05 after 5 s. So no report predicts the next second, and only the oracle's pooled queues absorb such noise.
 The last gradients then need 1.9 s to return through seven stages, where their passes take 1.0. Fewer hops are the remedy, so the two-way pipeline is idle for 0.5 s less, if its all-reduce can be made as cheap.
 
 About ten of 497 hosts stall for 0.3 to 1.2 s within a pass in each step, and twenty hosts account for half of all such time. A stalled host cannot even hand work over.
-Idle replicas could compute its last input gradients in parallel, and the first result would count. That was not modelled.
+Idle replicas could compute its last input gradients in parallel, and the first result would count. That was not modelled, but even offloads that repeat no forward pass would gain only 2%.
+With half the batch, a two-way pipeline with smaller chunks on the way down gains 2% too. The planner's formula does not find it.
 
 ## Wrong guesses
 

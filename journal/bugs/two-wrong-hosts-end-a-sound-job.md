@@ -2,14 +2,14 @@
 
 Severity: crash or hang. Status: open.
 
-**How it showed.** Seed 47000000119 had wrong sums on two machines, exited 1 and blamed the job. The simulation's check excused that. Seed 47000000263 does the same with wrong updates.
+**How it showed.** Seed 47000000119 had wrong sums on two machines, exited 1 and blamed the job. The simulation's check excused that. Seed 47000000899 does the same with wrong updates.
 
 **Found by.** An independent reader of the tests, and the simulation with a narrower excuse.
 
 **Cause.** Wrong results on several hosts look like a job that is not deterministic.
 
 **Fix.** For sums. No code of the job's computes one, so machines that differ about a sum pause the run until another joins. The simulation now excuses only wrong updates.
-An excuse only for updates that never repeat failed 1 of 400 seeds, the second above. Left to try: blame the job only once one machine has contradicted itself.
+An excuse only for updates that never repeat failed 1 of 400 seeds. Left to try: blame the job only once one machine has contradicted itself.
 
 **Cost.** None.
 
