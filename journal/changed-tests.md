@@ -1752,6 +1752,7 @@ No independent reader has checked these yet. See [earlier-state.md](earlier-stat
 | `tests/simulation/checks/losses.py` | A new check of every seed: one lost host costs no restore while each stage has a holder on another. |
 | That check, once more | It first also forbade a restore with no host lost, which scripts cause by wrong updates that they do not declare. It now applies if exactly one host is lost and no link is cut. |
 | `test_the_history_catches_a_faulty_side_that_is_left_alone`, `test_early_samples.py` | Their stand-ins for `digests` and `verify` take a new keyword. No assertion changed. |
+| `test_a_learner_needs_memory_and_catches_up_once_per_generation` | A newcomer without spare memory was refused as a learner. It now builds its layers, and the test demands that it is sent no snapshot. |
 
 ## Computing on through a join
 

@@ -215,8 +215,13 @@ def test_a_learner_needs_memory_and_catches_up_once_per_generation() -> None:
     peers = {name: Peer(name, "", 0, "", 1 << 40) for name in ("a", "learner")}
     peers["small"] = Peer("small", "", 0, "", 100 * MIB)
     future = Layout(layout.chunks, (tuple(peers),), ((1, 0, 0),), "1f1b")
-    assert not catch_up.add_learner("small", future, layout, peers, 1)
-    assert catch_up.add_learner("learner", future, layout, peers, 1)
+    for name in ("small", "learner"):
+        assert catch_up.add_learner(name, future, layout, peers, 1)
+        catch_up.learners[name].answered = True  # It has built its layers.
+    assert [fed.id for fed, _ in catch_up.start_snapshots(StateHashes(0, {"0": Digests("", "")}), RecentHistory())] == [
+        "learner"
+    ]
+    assert catch_up.without_room() == {"small"}
     catch_up.drop("learner")
     catch_up.forget_all_but(set())  # As when it is evicted.
     assert not catch_up.add_learner("learner", future, layout, peers, 1)
