@@ -1752,6 +1752,7 @@ No independent reader has checked these yet. See [earlier-state.md](earlier-stat
 | `tests/simulation/checks/losses.py` | A new check of every seed: one lost host costs no restore while each stage has a holder on another. |
 | That check, once more | It first also forbade a restore with no host lost, which scripts cause by wrong updates that they do not declare. It now applies if exactly one host is lost and no link is cut. |
 | `test_the_history_catches_a_faulty_side_that_is_left_alone`, `test_early_samples.py` | Their stand-ins for `digests` and `verify` take a new keyword. No assertion changed. |
+| `test_a_learner_needs_memory_and_catches_up_once_per_generation` | A newcomer without spare memory was refused as a learner. It now builds its layers, and the test demands that it is sent no snapshot. |
 
 ## Computing on through a join
 
@@ -1774,6 +1775,7 @@ No independent reader has checked these yet. See [rerouting.md](rerouting.md).
 | The simulation's faults in an offload | They also strike in a reroute, at two further points. A new planted bug loses a rerouted micro-batch's return address. |
 | The in-flight checks of `tests/simulation/instrumented.py` and `tests/plan/test_plans.py` | Stricter: a repair may no longer exceed the limit. |
 | `transient_error_between_two_of_a_bad_host` | Its transient error now names micro-batch 0. It had relied on a repair running that one first, above the in-flight limit. |
+| `test_two_hosts_with_wrong_updates_end_no_sound_job`, which is expected to fail | The bug is still open, but seed 47000000263 no longer reaches it. Seed 47000000899 does. |
 | `test_a_late_input_delays_no_other` | A late input no longer keeps a place within the limit. |
 
 `test_an_evaluation_keeps_to_a_plan_for_lockstep` had a limit of 820 MiB, which was 1 or 2 MiB above what the planner demands, so it failed whenever the imports grew. It now takes the planner's least figure plus 2 MiB, and bounds the part beside PyTorch's.
