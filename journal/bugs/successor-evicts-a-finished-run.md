@@ -1,6 +1,6 @@
 # A coordinator that was elected after the run had finished evicted healthy workers
 
-Severity: wrong report. Status: fixed.
+Severity: broken promise. Status: fixed.
 
 **How it showed.** Two seconds after `finished`, 17 of 36 workers were evicted, each as "died while the coordinator changed", and `verify` failed.
 
