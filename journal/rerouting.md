@@ -65,6 +65,10 @@ Four steps took about 11 s, since a worker was suspected or came back, and two o
 **On one machine nothing changes.** In three pairs of runs side by side, local-12 was 1.00, 1.01 and 0.98 times as fast, and llama-12 0.93, 1.10 and 0.96, with the same bits. The run with 0.93 changed its layout once.
 Cluster-64 and short-64 were not run. The model gives them 1 to 3%.
 
+**On 497 hosts the two-way pipeline won,** with all of the day's changes: 9.4 s a step, against 10.5 after the balancer had switched the same run to `zb-h1`. The model had expected 0.5 s of that.
+The planner's formula predicted 9.5 and 8.9 s. It now charges a one-way pipeline for each doubling of the workers beyond 128. **That term is fitted to this one size, and no real run has used it.**
+A larger factor on the bubble also ranked the two correctly, but gave the two-way pipeline lopsided cuts.
+
 ## What stands in the way
 
 A host's speed hardly lasts: it correlates at 0.57 after 0.1 s, at 0.21 after 1 s, and at 0.05 after 5 s. So no report predicts the next second, and only the oracle's pooled queues absorb such noise.

@@ -42,6 +42,9 @@ _UNDELAYED_CHUNKS, _FEW_WORKERS = 8, 32
 """Up to this many chunks showed no such delay in a bidirectional pipeline, or with few workers. Otherwise, half."""
 _ALL_REDUCE_DELAY, _SMALL_GROUP = 0.2, 20
 """A larger group's all-reduce waits for its slowest member at each hop. Each doubling adds this share."""
+_ONE_WAY_DELAY, _MANY_WORKERS = 0.45, 128
+"""With one chunk, a worker has no other work while a gradient is late, and the step waits for the worst of all routes.
+Each doubling beyond so many workers adds this share of a micro-batch's round trip. See journal/rerouting.md."""
 _HOST_JITTER = 0.13
 """The relative deviation of a separate host's time for one micro-batch. It adds up over a step as a random walk."""
 _HOST_DRIFT = 0.22
@@ -159,6 +162,9 @@ class CostModel:
         last = max(finishes)
         soft: float = fmean((finish / last) ** _SOFT_MAXIMUM for finish in finishes) ** (1 / _SOFT_MAXIMUM)
         seconds = soft * last + self._straggler_seconds(candidate.world_size, loads)
+        if candidate.chunks_per_stage == 1:
+            doublings = max(math.log2(candidate.world_size / _MANY_WORKERS), 0)
+            seconds += _ONE_WAY_DELAY * doublings * sum(chunk_seconds) * (1 - 1 / len(dp_groups))
         is_wide_v = candidate.world_size > _FEW_WORKERS and not self.is_bidirectional(candidate)
         undelayed = max(len(dp_groups), _UNDELAYED_CHUNKS // 2 if is_wide_v else _UNDELAYED_CHUNKS)
         return seconds * (1 + _CHUNK_DELAY * max(len(chunk_seconds) - undelayed, 0))
