@@ -29,10 +29,10 @@ stage  workers      state  gradients      total   +repairs  layers (zb-h1)
    16       32   33.7 GiB   18.0 GiB   62.1 GiB      0 MiB  41-43
    17       32   33.7 GiB   18.0 GiB   61.1 GiB      0 MiB  44-46
    18       27   31.9 GiB   17.0 GiB   58.9 GiB   13.2 GiB  47-49
-step time  19.4 s, against an ideal of 13.4 s
-time lost  9.84 s per crash, at most 14.8 s per stall, 3.9 s per join, 0 s per checkpoint
-goodput    68.6% of the ideal, 105.2 examples/s
-run time   16.9 days
+step time  22.4 s, against an ideal of 13.4 s
+time lost  11 s per crash, at most 16 s per stall, 3.9 s per join, 0 s per checkpoint
+goodput    59.4% of the ideal, 91.0 examples/s
+run time   19.5 days
 ```
 
 - **The integer gradient sum** takes 8 bytes per parameter. That adds 320 GB to each replica's 600 GB, where float32 gradients would add 160 GB.
@@ -47,10 +47,10 @@ With 141 GB per host, 8 stages fit:
 
 ```console
 $ unbroken plan docs/projection.toml --workers 512 --fault-every 2h --save-every 10m --memory 141GB --max-stages 8 | tail -4
-step time  23.7 s, against an ideal of 13.4 s
-time lost  13.3 s per crash, at most 18.3 s per stall, 7.45 s per join, 0 s per checkpoint
-goodput    56.1% of the ideal, 86.0 examples/s
-run time   20.7 days
+step time  26.6 s, against an ideal of 13.4 s
+time lost  14.7 s per crash, at most 19.7 s per stall, 7.45 s per join, 0 s per checkpoint
+goodput    50.0% of the ideal, 76.7 examples/s
+run time   23.2 days
 ```
 
 ## What these figures assume
@@ -70,10 +70,10 @@ Each host fails as often as before, so some host fails every six minutes.
 
 ```console
 $ unbroken plan docs/projection.toml --workers 10000 --fault-every 369 --save-every 10m | tail -4
-step time  6.59 s, against an ideal of 0.684 s
-time lost  9.55 s per crash, at most 14.5 s per stall, 6.74 s per join, 0 s per checkpoint
-goodput    9.8% of the ideal, 293.7 examples/s
-run time   6.1 days
+step time  7.17 s, against an ideal of 0.684 s
+time lost  9.6 s per crash, at most 14.6 s per stall, 6.76 s per join, 0 s per checkpoint
+goodput    9.0% of the ideal, 270.0 examples/s
+run time   6.6 days
 ```
 
 1. **The batch.** A pipeline gets about five micro-batches, so a step is mostly filling, draining and all-reducing. Only a
