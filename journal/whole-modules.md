@@ -45,7 +45,7 @@ On 32 cores, `benchmarks/whole_module.py` trained local-12's GPT both ways at on
 | `forward(tokens)` | 0.992, 0.986, 0.975 |
 | `forward(tokens, targets)`, with its own loss | 0.999, 1.019, 0.973 |
 
-That is within the noise. In one process, the passes took 4% longer with the first shortcut, which described each result as the log does, and 1.6 to 2.5% with the present one.
+That is within the noise. In one process, the passes took 4% longer with the first shortcut, which described each result as the log does, and 1.6 to 2.9% with the present one.
 A block whose pass is one call skips the replay for any log that it has met. With only the last log kept, every new length cost it 1.7 ms, or 13% of this GPT's passes. A block still pays that for each log once, and always
 if `forward` computes between the blocks or may set something that they read, or if its masks for all lengths exceed 4 MiB. The first and last layers always replay, so that `forward`'s own logging runs: they pay 0.6 and 1.4 ms.
 
