@@ -212,7 +212,7 @@ The targets of 0.4, each with its figure, its bottleneck and what to try next:
 |---|---|---|---|
 | A start on 500 hosts within 60 s | 57 to 59 s in three runs on 497, with no eviction ([bounded-load.md](bounded-load.md)). Four later changes have not run on real hosts, and the hashes were not compared with `bbf2f81a`'s. | Preflights of up to 30 s, and step 1, which is computed twice. | `make storm-scale`, which has not run in full. Then 1,000 hosts. |
 | A failover in 2 s, and an eighth of the hosts in 3 s | About 1.5 and 2.5 s, in one run each. A lone return now costs a quiesce of 1.3 s, which may endanger the 97% through ten faults. | Each relay's host sends a successor its whole table. If nearly all relays die at once, healthy workers are evicted. | Ten faults on real hosts. |
-| 70% of the ideal on cluster-512 | 59% before rerouting, which gains 2 to 4% in a model and 1.6 ± 1.6% on 128 hosts ([rerouting.md](rerouting.md)). | Noise that no report predicts, above all while the last gradients return through seven stages. Then packets. | Race the two-way pipeline at this size. Model idle replicas that repeat the last input gradients. |
+| 70% of the ideal on cluster-512 | 63% in one run on 497 hosts, two-way. Rerouting gains 2 to 4% in a model, and 1.6 ± 1.6% on 128 hosts ([rerouting.md](rerouting.md)). | The last tenth of the workers end 0.7 s after the others, mostly through stalls. Then packets. | Check the planner's new charge on one-way pipelines at 256 and 1,000 hosts. Model idle replicas that repeat the last input gradients. |
 | 1.4 times `bbf2f81a` on llama-12, and 1.2 on local-12 | 1.11 to 1.20, and 1.05 to 1.10, in three pairs ([guards-off-the-critical-path.md](guards-off-the-critical-path.md)). The peers and the ideal were not run. | All that follows the last pass ([one-sweep.md](one-sweep.md)). | Explain why 2 of 18 runs took 80 MiB more, and 3 had a second layout. Time the start on an idle machine, since the preflight has grown. |
 | A shorter all-reduce, and cheaper packets | On llama-12 its work fell from 206 to 125 ms, which whole runs do not resolve ([lent-sums.md](lent-sums.md)). Pings cost about 1.2% less. The tail on many hosts is as it was ([reduce-tail.md](reduce-tail.md)). | On one machine, the wait for the last member. On many, hosts that the hypervisor stalls, and 13 ms a megabyte. | Decide a step without waiting for every replica's totals. |
 | GPUs | `--device cuda` passes on the stand-in, with tensors lent from device to device, and has never run on a GPU: all requests for one failed ([cuda.md](cuda.md)). | Unknown without a GPU. | `make test-cuda` on a GPU. |
