@@ -189,6 +189,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [final-audit.md](final-audit.md) | A third audit, on two clusters of 32 hosts. |
 | [one-audit-harness.md](one-audit-harness.md) | The three audits' checks merged into one harness, with every old and new limit. |
 | [test-of-0-4.md](test-of-0-4.md) | What an independent tester tried and found in the new rules and commands of 0.4. |
+| [test-of-cutting-and-sweeps.md](test-of-cutting-and-sweeps.md) | What an independent tester found in `Job(model=...)`, distributed checkpoints and the step's new machinery. |
 | [repair-bugs.md](repair-bugs.md) | What two reviews of repairs, joins and offloading found. |
 | [relay-bugs.md](relay-bugs.md) | What a review and a simulation of the relays found. |
 | [second-review.md](second-review.md) | What a review of the GEMM kernel, the cheaper passes and `replay` found. |

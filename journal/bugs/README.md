@@ -154,6 +154,8 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 
 | bug | status |
 |---|---|
+| [With any `unchecked` name, a count that has no name of its own gets no trial](unchecked-hides-other-counts.md) | **open** |
+| [A builder that reuses a NumPy array can get other initial weights](reused-array-gives-other-weights.md) | **open** |
 | [A count can act in a way that the reading of the code misses](count-acts-unseen-by-the-reading.md) | fixed |
 | [`evaluate` takes an older checkpoint if the ledger has lost its end](evaluate-ignores-a-lost-ledger-entry.md) | fixed |
 | [A source repeats examples if one fork transforms it and the next does not](removed-transform-repeats-examples.md) | fixed |
@@ -533,6 +535,7 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 
 | bug | status |
 |---|---|
+| [The export lacks the extra state of a `model` itself](export-lacks-the-model-s-extra-state.md) | **open** |
 | [A coordinator that was elected after the run had finished evicted healthy workers](successor-evicts-a-finished-run.md) | fixed |
 | [A count for a log is refused if it shares a dictionary with a setting](count-among-settings-is-refused.md) | **open** |
 | [A `collate` with its own generator was refused with a false cause](own-generator-in-collate-blames-a-layer.md) | fixed |

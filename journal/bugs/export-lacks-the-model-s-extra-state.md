@@ -1,0 +1,13 @@
+# The export lacks the extra state of a `model` itself
+
+Severity: broken promise. Status: open.
+
+**How it showed.** A job's `model` had `get_extra_state`, at its root or in a module without parameters outside the blocks. It trained, but `load_export` refused its export, which "lacks _extra_state". `--init-from` refuses such a model's torch.distributed.checkpoint too.
+
+**Found by.** An independent tester, a model.
+
+**Cause.** Only the modules that a layer holds have their extra state saved, and no layer holds these.
+
+**Fix.** None yet.
+
+**Test.** `tests/test_open_finds.py::test_the_export_of_a_model_with_extra_state_loads` is expected to fail.

@@ -1,0 +1,85 @@
+"""What an independent tester has found. Those that are still open are expected to fail."""
+
+from pathlib import Path
+from typing import Any
+
+import numpy
+import pytest
+import torch
+from torch import Tensor, nn
+
+from tests.cutting.test_initial_weights import state_of
+from tests.cutting.test_refusals import job_with
+from tests.jobs.modules import Base
+from tests.preflight.test_leftovers import remembers
+from tests.support.harness import ROOT, unbroken
+from unbroken.errors import Refused
+from unbroken.exports import load_export
+
+
+class CountsInAList(nn.Linear):
+    def __init__(self) -> None:
+        super().__init__(6, 6)
+        self.seen: list[int] = []
+        self.logged = 0
+
+    def forward(self, x: Tensor) -> Tensor:
+        self.logged += 1
+        self.seen.append(1)
+        y = super().forward(x)
+        head = torch.narrow(y, 1, 0, 3)
+        if len(self.seen) > 60:
+            head *= 0.5
+        return y
+
+
+class HasExtraState(Base):
+    scale = 1.0
+
+    def get_extra_state(self) -> Any:
+        return {"scale": self.scale}
+
+    def set_extra_state(self, state: Any) -> None:
+        self.scale = state["scale"]
+
+
+def write_job(folder: Path, imports: str, job: str) -> Path:
+    (path := folder / "job.py").write_text(f"{imports}\nfrom {__name__} import *\ndef job(): return {job}\n")
+    return path
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/unchecked-hides-other-counts.md")
+def test_unchecked_exempts_only_the_count_that_it_names(tmp_path: Path) -> None:
+    if not remembers(CountsInAList):
+        pytest.fail("The count must act in a plain loop.")
+    imports = "from dataclasses import replace\nfrom tests.preflight.test_leftovers import around"
+    job = write_job(tmp_path, imports, "replace(around(CountsInAList), unchecked=['logged'])")
+    errors = unbroken("reference", job, "--dir", tmp_path / "run", status=2, env={"PYTHONPATH": str(ROOT)}).errors
+    assert "each call changes the length of a list" in errors
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/reused-array-gives-other-weights.md")
+def test_an_array_that_changes_in_a_few_places_gives_its_weights_or_is_refused() -> None:
+    def build() -> nn.Module:
+        model, values = Base(), numpy.zeros((128, 64), numpy.float32)
+        for row, block in enumerate(model.blocks, start=1):
+            block.table = nn.Parameter(torch.empty(values.shape))
+            values[row] = 1
+            block.table.data.copy_(torch.from_numpy(values))
+        return model
+
+    try:
+        state = state_of(build)
+    except Refused as error:
+        assert "changes a tensor or an array" in str(error)
+    else:
+        assert torch.equal(state["blocks.0.table"], build().state_dict()["blocks.0.table"])
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="journal/bugs/export-lacks-the-model-s-extra-state.md")
+def test_the_export_of_a_model_with_extra_state_loads(tmp_path: Path) -> None:
+    job = write_job(tmp_path, "", f"{job_with.__name__}(HasExtraState)")
+    unbroken("reference", job, "--dir", tmp_path / "run", env={"PYTHONPATH": str(ROOT)})
+    unbroken("export", tmp_path / "run", tmp_path / "export")
+    load_export(model := HasExtraState(), tmp_path / "export")
+    assert model.scale == 1.0
