@@ -1778,7 +1778,7 @@ No independent reader has checked these yet. See [rerouting.md](rerouting.md).
 | `test_two_hosts_with_wrong_updates_end_no_sound_job`, which is expected to fail | The bug is still open, but seed 47000000263 no longer reaches it. Seed 47000000899 does. |
 | `test_a_late_input_delays_no_other` | A late input no longer keeps a place within the limit. |
 
-`test_an_evaluation_keeps_to_a_plan_for_lockstep` had a limit of 820 MiB, which was 1 or 2 MiB above what the planner demands, so it failed whenever the imports grew. It now takes the planner's least figure plus 2 MiB, and bounds the part beside PyTorch's.
+`test_an_evaluation_keeps_to_a_plan_for_lockstep` had a limit of 820 MiB, which was 1 or 2 MiB above what the planner demands, so it failed whenever the imports grew. It now takes the planner's least figure plus 2 MiB, and bounds both parts. PyTorch's part may be 311 MiB, as we measured it for `bbf2f81a`, which is 3 MiB more than the old test allowed. It is 308 today.
 Its failure did show a real cost: a start had stopped collecting garbage, which saved 0.3 s and took 6 MiB in every worker. We undid that.
 
 ## Lent sums

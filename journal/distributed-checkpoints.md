@@ -15,7 +15,7 @@
 | How is the export written? | Each layer as one rank would write it, and the joined metadata last. | `dcp.save` needs the whole state in one dictionary. |
 
 DCP's metadata is a pickle, and PyTorch also unpickles each entry that is no tensor without any limit. Checkpoints are downloaded, so our reader admits only the metadata's own classes, and loads other entries with `weights_only`.
-It is the one file that `test_the_source_has_no_way_to_unpickle` now leaves out. A test with a pickle that would make a folder takes its place there.
+`test_the_source_has_no_way_to_unpickle` allows just these uses. Another test puts a pickle that would make a folder in each of the three places.
 
 ## Memory
 

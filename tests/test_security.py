@@ -3,6 +3,7 @@
 import ast
 import json
 import os
+import re
 import shutil
 import signal
 import socket
@@ -168,12 +169,20 @@ def test_a_flipped_bit_is_not_delivered_and_the_connection_recovers(network: Net
         eventually(round_trip, "an answer on a new connection")
 
 
+def _without_the_dcp_reader_s_loads(path: Path) -> str:
+    """torch.distributed.checkpoint's format is a pickle. tests/forks/test_dcp.py shows that these uses run no code."""
+    source = path.read_text()
+    if path == ROOT / "src/unbroken/agent/init_from/dcp/reader.py":
+        source = source.replace("import pickle\n", "", 1).replace("torch.load(value, weights_only=True)", "None", 1)
+        assert re.findall(r"\bpickle\.(\w+)", source) == ["Unpickler", "UnpicklingError"]
+    return source
+
+
 def test_the_source_has_no_way_to_unpickle() -> None:
     modules = {"pickle", "_pickle", "cloudpickle", "dill", "marshal", "shelve", "joblib"}
     calls = ("torch.load", "jit.load", "numpy.load", "np.load", "_pyobj", "_object", "_object_list")
-    # torch.distributed.checkpoint's format is a pickle. tests/forks/test_dcp.py shows that its reader runs no code.
-    for path in set((ROOT / "src").rglob("*.py")) - {ROOT / "src/unbroken/agent/init_from/dcp/reader.py"}:
-        nodes = list(ast.walk(ast.parse(path.read_text())))
+    for path in (ROOT / "src").rglob("*.py"):
+        nodes = list(ast.walk(ast.parse(_without_the_dcp_reader_s_loads(path))))
         imports = [n for n in nodes if isinstance(n, ast.Import | ast.ImportFrom)]
         names = {f"{getattr(n, 'module', '')}.{alias.name}" for n in imports for alias in n.names}
         imported = {part for name in names for part in name.split(".")}

@@ -138,6 +138,7 @@ def test_an_evaluation_keeps_to_a_plan_for_lockstep(directory: Path, tmp_path: P
     with start(tmp_path / "refused", job, *layout, "--memory", "700MiB") as refused:
         least = re.search(r"needs (\d+) MiB, of which PyTorch and the job take (\d+) MiB", refused.wait(2).errors)
     assert least and int(least[1]) - int(least[2]) <= 513
+    assert int(least[2]) <= 311, "an empty worker takes more memory than at bbf2f81a"
     memory = int(least[1]) + 2  # Two starts measure PyTorch's share alike within that.
     with start(directory, job, *layout, "--memory", f"{memory}MiB") as run:
         run.wait_for("evaluated", lambda event: event["step"] >= 1)
