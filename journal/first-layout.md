@@ -12,6 +12,7 @@ We had taken all that for close calls that noise decides. We saved real profiles
 
 **What is left.** The head's time relative to a block's is still 2.4 to 4.5 in preflights on a busy machine, and 4.7 in real steps. We guessed at page faults, since workers recycle large tensors' pages and the preflight cannot under its memory limit.
 But those would make the head slower, not faster. The first micro-batch is short, which may matter more. We never saw the run with 8 to 14 layouts again, so its cause is not proved.
+The fixes were checked on saved profiles and a few preflights, and not in a series of real starts on an idle machine.
 
 ## Padding
 

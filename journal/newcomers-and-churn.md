@@ -22,16 +22,32 @@ Nine hosts trained as 3, 4 and 2 because the penalty for a narrow group was capp
 
 Nine real hosts train twelve blocks in three stages, with passes that sleep. Every 20 s a random one is killed, and a new one is started. Each figure is one run of 120 s on a shared machine.
 
-| version | share of the calm speed |
-|---|---|
-| `bbf2f81a` | 68%, in the audit |
-| `fd492f3f` | 70%, while other work shared its cores |
-| now | 90% |
+| the hosts' memory | version | calm step | step under churn | share |
+|---|---|---|---|---|
+| ample, with `--stages 3` | `bbf2f81a` | 1.74 s | 1.93 s | 90% |
+| | `fd492f3f`, while other work shared its cores | 1.65 s | 2.34 s | 70% |
+| | now | 1.67 s | 1.86 s | 90% |
+| 500 MiB, which holds four of twelve wider blocks | now | 2.24 s | 2.95 s | **76%** |
+| 480 MiB, which gave four stages of 2, 2, 2 and 3 | now | 2.51 s | 3.09 s | **81%** |
 
-**The cause that was the planner's.** After the first loss it cut the model anew for eight hosts, as 3, 2 and 4 workers. It never went back: the 9% to gain were less than its penalties for moving state.
+**So the target of 85% is missed where memory is what demands three hosts.** The audit's 68% was probably such a case. We did not run the older versions on it, and the machine became busy during both of our runs.
+The second row's 70% is mostly that other work, and we first took it for the baseline.
+
+With 500 MiB, one replacement costs 4.8 s, where the target allows 3:
+
+| | seconds | at the least |
+|---|---|---|
+| the interrupted step, which started over. Probably the 17 MiB for a repair did not fit | 2.7 | 0.4 |
+| one or two further steps in which a pair does the work of three. No other cut fits | 1.1 | 0.5 |
+| the first two steps with the newcomer | 0.9 | 0 |
+
+A repair would bring that to about 3 s. The planner gives no weight to the room for one, and that is the next thing to try.
+
+**With ample memory,** the planner cut the model anew for eight hosts after the first loss, as 3, 2 and 4 workers. It never went back, since the 9% to gain were less than its penalties for moving state.
 One of those is for speeds that drift, and it no longer applies when the run has just grown. Together with the penalty for a group of two, every join now restores the best layout.
+We expected that to raise the share. It does not, since two changes of layout cost what the better layout gains in 13 s. It pays once the churn ends.
 
-What one replacement costs now, against a calm step of 1.65 s:
+What one replacement costs with ample memory, against a calm step of 1.65 s:
 
 | | seconds | at the least |
 |---|---|---|
@@ -40,6 +56,11 @@ What one replacement costs now, against a calm step of 1.65 s:
 | two changes of layout | 0.7 | 0 |
 
 We did not build a join in the middle of a step. A learner waits half a step on average, which costs 0.1 to 0.4 s here, and a quiesce costs about as much. It would pay with steps of ten seconds.
+
+## A small host's preflight
+
+A host that joins runs one backward pass of each kind of layer, to compare its gradients with the first host's. It now leaves out the layers whose state and sums exceed its memory.
+It still runs every layer forwards, since each needs the outputs of the last. So it must have room for the largest layer's weights.
 
 ## A few hosts that draw most faults
 
