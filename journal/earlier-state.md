@@ -19,7 +19,7 @@ Each vote says whether its worker needs a copy, and the decision then has all wo
 | One rack has all of a stage's machines but one. | The rack may be lost in the update. |
 
 Otherwise two of three parties finish the update and confirm it. What a stop has lost: PyTorch's own optimizer hanging for the first time on all but one of three or more parties, or on a lone GPU.
-No test had that. The brief's model has dozens of replicas, so it copies nothing.
+No test had that, and it is now [an open bug](bugs/first-stall-of-all-holders-saves-nothing.md). The brief's model has dozens of replicas, so it copies nothing.
 
 A copy now overwrites the last one's file, for 20 s, after which Linux would write it to disk. For 180 MiB that took 36 ms, against 100 to 690 ms for new pages, on a busy machine.
 On a CPU the copy's share of a step does not grow with the stage, since both grow with the parameters.

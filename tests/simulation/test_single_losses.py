@@ -97,13 +97,18 @@ def test_all_stages_copy_their_state_only_if_one_has_fewer_than_three_parties(
     assert {worker.trainer.earlier_state.copy is not None for worker in script.run.workers.values()} == {copies}
 
 
-@pytest.mark.parametrize("reason", ["the job's code", "a slow update"])
+_OPEN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/first-stall-of-all-holders-saves-nothing.md"
+)
+
+
+@pytest.mark.parametrize("reason", ["the job's code", "a slow update", pytest.param("no warning sign", marks=_OPEN)])
 def test_three_parties_save_the_step_before_an_update_that_hangs_on_all(
     reason: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     if reason == "a slow update":
         monkeypatch.setattr("unbroken.worker.trainer.LONG_UPDATE", 0.0)
-    else:
+    elif reason == "the job's code":
         monkeypatch.setattr("tests.simulation.arithmetic.Model.updates_run_job_code", lambda _: True)
     script = _deciding_step_5((0, 1, 1, 1), 1, 0)
     script.declare("leave")
