@@ -210,9 +210,9 @@ The targets of 0.4, each with its figure, its bottleneck and what to try next:
 
 | target | where it stands | bottleneck | next |
 |---|---|---|---|
-| A start on 500 hosts within 60 s | 57 to 59 s in three runs on 497, with no eviction ([bounded-load.md](bounded-load.md)). Four later changes have not run on real hosts, and the hashes were not compared with `bbf2f81a`'s. | Preflights of up to 30 s, and step 1, which is computed twice. | `make storm-scale`, which has not run in full. Then 1,000 hosts. |
-| A failover in 2 s, and an eighth of the hosts in 3 s | About 1.5 and 2.5 s, in one run each. A lone return now costs a quiesce of 1.3 s, which may endanger the 97% through ten faults. | Each relay's host sends a successor its whole table. If nearly all relays die at once, healthy workers are evicted. | Ten faults on real hosts. |
-| 70% of the ideal on cluster-512 | 59% before rerouting, which gains 2 to 4% in a model and 1.6 ± 1.6% on 128 hosts ([rerouting.md](rerouting.md)). | Noise that no report predicts, above all while the last gradients return through seven stages. Then packets. | Race the two-way pipeline at this size. Model idle replicas that repeat the last input gradients. |
+| A start on 500 hosts within 60 s | 51 and 50 s on 497, with one election, no eviction and `bbf2f81a`'s hashes ([where-the-time-goes.md](where-the-time-goes.md)). 1,000 hosts were refused. | Imports and the preflight, 16 to 18 s until 90% have joined, and step 1, which is computed twice in 25 s. | `make storm-scale`, which has not run in full. Then 1,000 hosts. |
+| A failover in 2 s, an eighth of the hosts in 3 s, and 97% through ten faults | 0.9 and about 4 s; 1.8 s; **91%.** Workers compute on through a join ([computing-on.md](computing-on.md)). | A trial of a new layout dies with its coordinator, which cost a fifth of that loss. A successor needs 3 ms for each host. If nearly all relays die at once, healthy workers are evicted. | Let a successor inherit the measured step time of the last layout. Then have only watchers send it their tables. |
+| 70% of the ideal on cluster-512 | 63% on 497 hosts with the two-way pipeline and [rerouting](rerouting.md), and 50% with cluster-1000's work for each worker ([where-the-time-goes.md](where-the-time-goes.md#the-second-table)). | A host that is slow in just that step (0.7 s), the all-reduce after it (0.4 s), and packets (13% of the core). | Model idle replicas that repeat the last passes. |
 | 1.4 times `bbf2f81a` on llama-12, and 1.2 on local-12 | 1.11 to 1.20, and 1.05 to 1.10, in three pairs ([guards-off-the-critical-path.md](guards-off-the-critical-path.md)). The peers and the ideal were not run. | All that follows the last pass ([one-sweep.md](one-sweep.md)). | Explain why 2 of 18 runs took 80 MiB more, and 3 had a second layout. Time the start on an idle machine, since the preflight has grown. |
 | A shorter all-reduce, and cheaper packets | On llama-12 its work fell from 206 to 125 ms, which whole runs do not resolve ([lent-sums.md](lent-sums.md)). Pings cost about 1.2% less. The tail on many hosts is as it was ([reduce-tail.md](reduce-tail.md)). | On one machine, the wait for the last member. On many, hosts that the hypervisor stalls, and 13 ms a megabyte. | Decide a step without waiting for every replica's totals. |
 | GPUs | `--device cuda` passes on the stand-in, with tensors lent from device to device, and has never run on a GPU: all requests for one failed ([cuda.md](cuda.md)). | Unknown without a GPU. | `make test-cuda` on a GPU. |

@@ -225,3 +225,39 @@ The journal has [the later runs](audit-after-the-fixes.md), on the code with the
 | [another, written afresh](final-audit.md), on two clusters of 32 hosts under load | `098c823` | No wrong bit, no lost checkpoint, and all 177 evictions in time. **One of 19 checks failed:** the warning of a full store took 20.5 s, and named the wrong cause. |
 
 The journal's [open questions](README.md#open-questions) have the rest.
+
+## `bbf2f81a` on 497 hosts
+
+An independent audit ran `bbf2f81a` on cluster-512 through `cluster.py`, with 497 slow and unequal one-core hosts, and two more that only coordinated.
+**Each figure is of one run.** `verify` passed on both runs of Unbroken that trained.
+
+| run | step 1 after | evictions of healthy workers | step | share of the ideal |
+|---|---|---|---|---|
+| a default start, then no faults | 145 s | **1,071,** all before the first layout | 10.1 s | 57.5% |
+| the same run, through ten faults in 485 s | | 0 | 10.6 s | 55.5% |
+| a second default start | **no layout in 246 s** | **2,146** | | |
+| half the batch, with eight cores for the coordinator | 52 s | 0 | 6.1 s | 47% |
+| PyTorch's 1F1B, the only schedule that was tried | | | 20.2 s | 29% |
+
+**That version's default start collapsed:** arriving hosts overran a coordinator that had one core. No fault needed a checkpoint. Steps vary by about 0.5 s, so smaller losses are noise.
+
+| fault | evicted after | time lost |
+|---|---|---|
+| a crash, twice | 0.03, 0.15 s | up to 0.7 s |
+| a freeze, twice | 3.8, 4.1 s | up to 1.1 s |
+| a cut, twice | 3.6, 4.2 s | up to 3.3 s |
+| the coordinator, twice | | 3.9, 3.1 s |
+| 63 hosts at once; their return | 3.8 s | 5.0 s; 2.2 s |
+
+## Starts on 497 hosts
+
+`eabff22a` (the first start) and `6030ac82` ran the same setting with default flags, on other such hosts, where a step took 11.5 s. Times count from the workers' commands. `verify` passed on every run, and no healthy worker was evicted.
+Step 1 of this job is computed twice, which takes 28 s.
+
+| run | first layout | first step | elections |
+|---|---|---|---|
+| a default start, twice | 30.5, 28.1 s | 58.8, 57.3 s | 1 |
+| the coordinator is killed while the hosts arrive | 29.8 s | 58.1 s | 2 |
+| all hosts are killed, and restart from a checkpoint | 19.0 s | 34.5 s | 1 |
+
+A killed coordinator's successor had a layout after 2.1 s. `storm.py scale --cap 0.07` and `python -m tests.simulation.relayed.crowds` try such starts on one machine.

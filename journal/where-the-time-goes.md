@@ -90,3 +90,84 @@ No healthy worker was evicted, and no step was restored. The harness, which coun
 ## The second table
 
 The question for about 500 real hosts: what have rerouting, the all-reduce's changes and [computing on](computing-on.md) gained at that size, and is 97% of the speed kept through ten faults?
+
+`44ad827c`, on another 497 hosts with one spare. Their ideal was 352,228 tokens a second (353,616 before and 350,840 after), the same as the first hosts'. It is counted as above, and each column is one run.
+That commit has rerouting, the new planner, and computing on. It lacks any later change to the all-reduce.
+
+| | cluster-512 (two-way, 4 groups) | half the batch (two-way, 4 groups) |
+|---|---|---|
+| **a step: the mean of 11, and of 10** (before) | **9.39 s** (10.11) | **5.93 s** (6.52) |
+| the median; the slowest 1% | 9.52; 9.74 s | 5.85; 6.84 s |
+| **the limit** | **5.95 s** | **2.98 s** |
+| share of the ideal (before) | 63.4% (58.9%) | 50.2% (45.7%) |
+| **from the command to step 1** (before); its limit | **49.7 s** (51.1); 9.3 s | **37.3 s** (42.7); 6.4 s |
+| elections; healthy workers evicted | 1; 0 | 1; 0 |
+| *the start: seconds at which half, 90% and the last host* | | |
+| had checked the job and joined | 15.6, 17.9, 26.6 | 14.4, 16.1, 28.8 |
+| had built its layers and begun (without the last four) | 24.6, 24.6, 24.7 | 22.7, 22.8, 22.8 |
+| had voted on step 1 | 37.6, 37.7, 37.8 | 30.0, 30.3, 30.5 |
+| had voted on it again, with new scales | 48.6, 49.0, 49.1 | 36.6, 37.0, 37.0 |
+| *the mean core until 90% had joined:* computing; sending; on disk; idle | 71%; 0.3%; 0.2%; 29% | 78%; 0.3%; 0.5%; 21% |
+| *a step: ms at which half, 90% and the last worker* | | |
+| had begun | 0, 28, 251 | 0, 46, 296 |
+| had its first input | 136, 283, 426 | 143, 289, 487 |
+| had run its last pass | 7,830, 8,124, 8,859 | 4,234, 4,542, 5,111 |
+| had finished the all-reduce | 8,827, 9,139, 9,248 | 5,109, 5,495, 5,625 |
+| had voted | 8,843, 9,153, 9,267 | 5,144, 5,510, 5,656 |
+| had the decision | 9,328, 9,346, 9,368 | 5,728, 5,763, 5,802 |
+| *the mean worker's wall time until 90% had voted, in ms* | | |
+| computing: passes; checks, the update and the event loop | 7,248 (79%); 57 | 3,683 (67%); 42 |
+| sending: the all-reduce's own work; on disk | 114; 0 | 112; 0 |
+| waiting for the first input; for later ones | 131; 393 (6%) | 134; 379 (9%) |
+| waiting for the all-reduce | 914 (10%) | 812 (15%) |
+| waiting for the decision (and in the whole step) | 291 (463) | 340 (558) |
+| *the mean core in a step:* training; sending; stolen; idle | 68.5%; 7.9%; 4.7%; 17.2% | 55.8%; 8.2%; 4.7%; 29.5% |
+| MB and packets that a host sends in a step | 41; 1,880 | 27; 1,260 |
+| *the critical path, in ms* | 4 hops | 5 hops |
+| its passes at their stage's mean speed; more, on slower hosts | 6,082; 2,364 | 4,478; 371 |
+| gaps between a worker's own passes; tensors on their way | 317; 79 | 143; 109 |
+| from the last pass to the last vote; to the decision; the update | 409; 60; 33 | 545; 72; 36 |
+| *why the last worker of each stage was last: ms more than the stage's mean* | +768 | +647 |
+| more work; a slower host; more waiting | -1,106; +1,485; +389 | -802; +1,144; +305 |
+
+`verify` passed on both, and the 27 and 14 steps that they share with the first runs have the same hashes.
+Two short runs followed on the same hosts, and passed it too. With `--schedule zb-h1`, a step took 9.94 s (59.9%, over 7 steps).
+`bbf2f81a` took 10.62 s (56.0%, over 5 steps), with its coordinator on the store's eight cores so that it could start. **Its nine hashes are those of both tables.** The runs did not alternate, and the ideal was not measured again.
+
+**The waits for inputs have halved, and what is left is the tail.** Nine in ten workers have run their last pass 0.7 s before the last one, which is a host that is slow in that step and already has less work. The all-reduce then adds 0.4 to 0.5 s.
+Those two, and the network's 13% of the core, stand between 63% and the target of 70%.
+
+### Ten faults, a minute apart
+
+The same run went on through ten faults in 575 s. No healthy worker was evicted, and nothing was restored. **It kept 91% of its calm speed, where the target is 97%:** 10.27 s a step against 9.39.
+
+| fault | evicted after | next layout after | its step |
+|---|---|---|---|
+| a crash, twice | 0.01, 0.04 s | 0.9, 0.8 s | 9.8, 10.5 s |
+| a freeze, twice | 3.6, 4.3 s | 2.7, 2.9 s | 10.5, 13.2 s |
+| a cut, one way and both ways | 3.8, 4.1 s | 2.3, 2.4 s | 10.3, 10.3 s |
+| one host at half speed for 30 s | | | 9.5, 11.1, 9.3, 10.9 s |
+| the spare's coordinator crashes, and a worker's host takes over | | 2.4 s | 10.3 s |
+| that one crashes with its worker, and the spare takes over | 2.9 s | 3.7 s | 17.0 s, with a new layout of 2.2 s just before |
+| 63 hosts crash; 59 of them join again | 3.8 s | 1.7 s | 12.8 s, where 11.0 s is usual without them; 11.9 s |
+| a single host joins, as forecast or not | | | 9.1 to 10.4 s with two-way |
+
+- **Of the 49 s that were lost, about 10 are one bad decision.** Some 27 s after the slowdown had ended, the balancer changed to zb-h1. That took 2.2 s, and each later step 0.55 s more.
+  The coordinator was killed 0.4 s after the change, as planned. Its trial of the new layout died with it, and the successor never went back in 14 steps. We do not know why the balancer chose it.
+  Until then, through seven faults, the run had kept 94%. The eighth, with its absence and return, cost 9 s, and the slow host 3 to 5. The rest is spread over many steps, and we have not told it from the hosts' drift.
+- **The first failover cost 0.9 s, and the eighth 1.8 s.** The second failover cost about 4 s, and misses the target of 2. It came just as all workers had loaded other layers, and the last ones answered the quiesce 2.5 s after the election.
+- **Most returning hosts worked 13 to 21 s after they were ready,** which is two steps. One took four, since the planner first took back a slow host that it had left out. Four of the 63 took five, since a crash fell into their join.
+  All of them waited a step for their snapshot, which [they no longer do](computing-on.md).
+
+## What would break first at 4,000 hosts
+
+These are extrapolations from 497 hosts, with one core for the coordinator.
+
+| part | measured on 497 | it runs out at about |
+|---|---|---|
+| the store and etcd, in a start | 3.4 to 3.6 of 8 cores | 1,100 hosts. That only slows the start, and a larger store cures it. |
+| **a successor's core, in a failover** | 1.5 s, of which its main thread has 0.9 | **1,400 hosts,** where gathering takes the 4 s after which workers are evicted. The relays' tables add a term that grows with the square. |
+| the coordinator's core, in calm steps | 0.21 to 0.31 | 1,600 to 2,400 hosts |
+| the job | the tail and the all-reduce take 1.2 to 1.4 s at either batch size | At 4,000 hosts the ideal step is 0.74 s, so its share would be near 30%. |
+
+So a failover breaks first, and its cost for each host, 3 ms, is what we would cut next.
