@@ -153,7 +153,7 @@ The same run went on through ten faults in 575 s. No healthy worker was evicted,
 | a single host joins, as forecast or not | | | 9.1 to 10.4 s with two-way |
 
 - **Of the 49 s that were lost, about 10 are one bad decision.** Some 27 s after the slowdown had ended, the balancer changed to zb-h1. That took 2.2 s, and each later step 0.55 s more.
-  The coordinator was killed 0.4 s after the change, as planned. Its trial of the new layout died with it, and the successor never went back in 14 steps. We do not know why the balancer chose it.
+  The coordinator was killed 0.4 s after the change, as planned. Its trial of the new layout died with it, and the successor never went back in 14 steps. `b68a1591` has since made the planner charge one-way pipelines more on many hosts, which has not run at this size.
   Until then, through seven faults, the run had kept 94%. The eighth, with its absence and return, cost 9 s, and the slow host 3 to 5. The rest is spread over many steps, and we have not told it from the hosts' drift.
 - **The first failover cost 0.9 s, and the eighth 1.8 s.** The second failover cost about 4 s, and misses the target of 2. It came just as all workers had loaded other layers, and the last ones answered the quiesce 2.5 s after the election.
 - **Most returning hosts worked 13 to 21 s after they were ready,** which is two steps. One took four, since the planner first took back a slow host that it had left out. Four of the 63 took five, since a crash fell into their join.
