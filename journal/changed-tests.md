@@ -1797,5 +1797,5 @@ No independent reader has checked these yet. See [newcomers-and-churn.md](newcom
 
 | test | change |
 |---|---|
-| `tests/simulation/checks/settling.py` | It demanded a place for every healthy worker, but a newcomer that would slow the run must now stay a spare. It excuses a worker only if the coordinator hears it, its machine has no place, and every stage already has three machines and a worker for each micro-batch. Seed 7000000042, with the faults of `test_a_coordinator_without_a_store_stays_while_etcd_is_away`, needs that. |
+| `tests/simulation/checks/settling.py` | It demanded a place for every healthy worker, but a newcomer that would slow the run must now stay a spare. It excuses a worker only if the coordinator hears it, its machine has no place, it is no faster than any member, no further stage is allowed, and every stage already has three machines and a worker for each micro-batch. A reader found the first version weaker, which lacked the conditions on speed and stages. Seed 7000000042, with the faults of `test_a_coordinator_without_a_store_stays_while_etcd_is_away`, needs that. |
 | `tests/simulation/pools.py` | The seeds from 60,500,000,000 on also draw sites. Earlier seeds keep their faults. |

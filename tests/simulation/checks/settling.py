@@ -52,8 +52,16 @@ class SettlingCheck:
             run.world.note("", "layout settled with everyone in it")
 
     def _has_no_use_for(self, spares: list[str], leader: "Leader") -> bool:
-        """Every stage has a worker for each micro-batch and three machines, and the spares' machines have no place."""
-        layout, micro_batches = leader.machine.balancer.layout, self._run.scenario.shape.micro_batches
+        """No further stage is allowed, and each has three machines and a worker for every micro-batch already.
+
+        The spares must also be heard, be no faster than any member, and have machines that are not in the layout.
+        """
+        layout, scenario = leader.machine.balancer.layout, self._run.scenario
+        micro_batches, most_stages = scenario.shape.micro_batches, scenario.layout_config.max_stages
+        is_deepest = layout.stages == (most_stages or scenario.shape.layers)
         is_full = all(len(g) >= micro_batches and len(set(map(m.machine_of, g))) >= 3 for g in layout.dp_groups)
-        is_known = all(spare in leader.machine.membership.live for spare in spares)
-        return is_full and is_known and set(map(m.machine_of, spares)).isdisjoint(map(m.machine_of, layout.workers))
+        is_heard = all(spare in leader.machine.membership.live for spare in spares)
+        speeds = {name: worker.speed * worker.speed_factor for name, worker in self._run.workers.items()}
+        is_no_faster = max(speeds[spare] for spare in spares) <= min(speeds[member] for member in layout.workers)
+        is_elsewhere = set(map(m.machine_of, spares)).isdisjoint(map(m.machine_of, layout.workers))
+        return is_deepest and is_full and is_heard and is_no_faster and is_elsewhere
