@@ -188,7 +188,7 @@ def test_no_code_in_a_checkpoint_is_run(tmp_path: Path) -> None:
     with pytest.raises(Refused):
         DcpReader(flag).read({"": "train_state.step"})
     dcp.save({"weight": torch.zeros(1000)}, checkpoint_id=(folder := tmp_path / "tensor"))
-    torch.save(MakesFolder(made), next(folder.glob("*.distcp")))
+    torch.save(MakesFolder(made), next(folder.glob("*.distcp")), _use_new_zipfile_serialization=False)
     with pytest.raises(Refused, match="Weights only load failed"):
         DcpReader(InitFrom(str(folder))).read({"": "weight"})
     (tmp_path / ".metadata").write_bytes(pickle.dumps(MakesFolder(made)))
