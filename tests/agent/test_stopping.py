@@ -623,7 +623,8 @@ def test_a_run_whose_updates_outlast_the_stop_timeout_does_not_wait_for_a_stop_t
         trial.arm("applying", "sleep", 3600).fired()
         host.process.terminate()
         host.wait(None)
-    assert saved_steps(open_store(str(trial.directory))) == [saved] and saved < 200
+    newest = host.all("step")[-1]["step"]  # A step may have ended while that checkpoint was written.
+    assert saved_steps(open_store(str(trial.directory))) == sorted({saved, newest}) and saved < 200
 
 
 def test_a_stop_checkpoints_although_an_update_outlasts_the_stop_timeout(tmp_path: Path) -> None:
