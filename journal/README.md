@@ -214,7 +214,8 @@ The targets of 0.4, each with its figure, its bottleneck and what to try next:
 | A start on 500 hosts within 60 s | 51 and 50 s on 497, with one election, no eviction and `bbf2f81a`'s hashes ([where-the-time-goes.md](where-the-time-goes.md)). 1,000 hosts were refused. | Imports and the preflight, 16 to 18 s until 90% have joined, and step 1, which is computed twice in 25 s. | `make storm-scale`, which has not run in full. Then 1,000 hosts. |
 | A failover in 2 s, an eighth of the hosts in 3 s, and 97% through ten faults | 0.9 and about 4 s; 1.8 s; **91%.** Workers compute on through a join ([computing-on.md](computing-on.md)). | A trial of a new layout dies with its coordinator, which cost a fifth of that loss. A successor needs 3 ms for each host. If nearly all relays die at once, healthy workers are evicted. | Let a successor inherit the measured step time of the last layout. Then have only watchers send it their tables. |
 | 70% of the ideal on cluster-512 | 63% in one run on 497 hosts, two-way, and 50% with cluster-1000's work for each worker ([where-the-time-goes.md](where-the-time-goes.md#the-second-table)). Rerouting gains 2 to 4% in a model, and 1.6 ± 1.6% on 128 hosts ([rerouting.md](rerouting.md)). | The last tenth of the workers end 0.7 s after the others, mostly through stalls. Then packets. | Check the planner's new charge on one-way pipelines at 256 and 1,000 hosts. Model idle replicas that repeat the last input gradients. |
-| 1.4 times `bbf2f81a` on llama-12, and 1.2 on local-12 | 1.11 to 1.20, and 1.05 to 1.10, in three pairs ([guards-off-the-critical-path.md](guards-off-the-critical-path.md)). The peers and the ideal were not run. | All that follows the last pass ([one-sweep.md](one-sweep.md)). | Explain why 2 of 18 runs took 80 MiB more, and 3 had a second layout. Time the start on an idle machine, since the preflight has grown. |
+| 1.4 times `bbf2f81a` on llama-12, and 1.2 on local-12 | 1.34 to 1.42, and 1.06 to 1.43. Over torchft: 1.02 to 1.15, and 0.82 to 1.32 ([where-the-time-goes.md](where-the-time-goes.md#on-one-machine)). local-30 and SmolLM2 were not run. | The passes, and the 459 ms that follow the last. A second layout in some runs costs time and memory. | Measure the ideal for longer, and the guards' cost in more pairs. Find the cause of the second layout. |
+| Step 1 within 1.2 times the peer's | 1.3 to 2.0 times torchft's ([a-shorter-start.md](a-shorter-start.md)). A resume was not timed on a quiet machine. | The survey and then the last layer's checks, in turn. Some jobs compute step 1 twice. | Register and plan a run from the survey alone, so that the probes can overlap step 1. |
 | A shorter all-reduce, and cheaper packets | On llama-12 its work fell from 206 to 125 ms, which whole runs do not resolve ([lent-sums.md](lent-sums.md)). Pings cost about 1.2% less. The tail on many hosts is as it was ([reduce-tail.md](reduce-tail.md)). | On one machine, the wait for the last member. On many, hosts that the hypervisor stalls, and 13 ms a megabyte. | Decide a step without waiting for every replica's totals. |
 | GPUs | `--device cuda` passes on the stand-in, with tensors lent from device to device, and has never run on a GPU: all requests for one failed ([cuda.md](cuda.md)). | Unknown without a GPU. | `make test-cuda` on a GPU. |
 | Real pools | Two sites keep 94% of the speed at 20 Mbit/s ([sites.md](sites.md)), and nine hosts keep 90% under churn, but 76% if their memory is full ([newcomers-and-churn.md](newcomers-and-churn.md)), in one run each. Large mixed pools have only been planned. | A full worker has no room for a repair, so its step starts over. A lost site costs a restore. | Have the planner value that room. Join in the middle of a long step. Price transfers between sites. |

@@ -159,6 +159,35 @@ The same run went on through ten faults in 575 s. No healthy worker was evicted,
 - **Most returning hosts worked 13 to 21 s after they were ready,** which is two steps. One took four, since the planner first took back a slow host that it had left out. Four of the 63 took five, since a crash fell into their join.
   All of them waited a step for their snapshot, which [they no longer do](computing-on.md).
 
+## On one machine
+
+One traced run of llama-12 at `371dd1ca`, on 12 cores, while other runs used 12 more. The rows of a step are means over nine steps. Untraced runs of the same series had median steps of 2.8 to 3.7 s.
+
+| | llama-12 |
+|---|---|
+| **a step: the mean; the median; the slowest** | **4.26; 4.16; 5.03 s** |
+| **its limit:** some 5,200 tokens at the highest ideal of the series, which [is too low](../benchmarks/README.md#on-12-cores-without-faults) | **2.4 s or less** |
+| from the command to `started`; to the layout; to step 1 | 12.0; 13.8; 18.7 s |
+| its limit: the imports and one such step | about 6.5 s |
+| *ms at which half, 90% and the last worker* | |
+| had its first input | 59, 148, 178 |
+| had run its last pass | 3,449, 3,661, 3,796 |
+| had finished the all-reduce | 3,796, 3,921, 3,926 |
+| had voted | 3,874, 4,001, 4,071 |
+| had applied the update | 4,255, 4,284, 4,296 |
+| *the mean worker's wall time until 90% had voted, in ms* | |
+| computing: passes; checks and the event loop | 3,196 (80%); 93 |
+| sending: the all-reduce's own work; on disk | 123; 0 |
+| waiting for inputs; for the all-reduce; for the decision | 199; 247; 142 |
+| *why the last worker of each stage was last: ms more than the stage's mean* | +245 |
+| more work; a slower core; more waiting | -76; +271; +50 |
+
+The cores mostly compute, and the passes alone exceed the limit, since a micro-batch of 4 has more padding than the ideal's. The last worker is another one in each step. From the last pass to the next step takes 459 ms.
+
+**The guards' cost is not resolved.** An ablation without spot checks, the check of the state before a vote, and the hashes of messages and sums ran beside the whole code, in one pair of each setting.
+llama-12 kept 0.86 of its speed, in a run that had a second layout and a peak of 1,581 MiB, and local-12 got 1.05. Without spot checks alone, an earlier pair gave 0.975. Checkers take 4% and 3% of the cores' time, partly when those would be idle.
+SmolLM2 could not be timed, since that machine could not download it.
+
 ## What would break first at 4,000 hosts
 
 These are extrapolations from 497 hosts, with one core for the coordinator.
