@@ -1738,11 +1738,11 @@ Two tests changed after that review. A second independent reader found both as s
 That reader found one other change **weaker**: the GPUs' chaos test demands no restore if nothing was saved before its power cut, as happens on a slow machine. Its later `--from-save` follows no fault.
 That test stays as it is, and `test_a_power_cut_after_a_checkpoint_goes_back_to_that_checkpoint` now stands beside it, for both examples on two hosts with two devices each.
 It waits for the `saved` event of step 4, holds the run so that no later checkpoint can exist, and kills both hosts and etcd. It then requires `restored` from step 4, exactly the steps 5 to 9, and the reference's bits.
-No independent reader has checked the new test yet.
+A later [independent reader](#from-fd492f3f) has read the new test, and found that it demands the restore.
 
 ## An undo in place of a restore
 
-No independent reader has checked these yet. See [earlier-state.md](earlier-state.md).
+An [independent reader](#from-fd492f3f) has checked these. See [earlier-state.md](earlier-state.md).
 
 | test | change |
 |---|---|
@@ -1756,7 +1756,7 @@ No independent reader has checked these yet. See [earlier-state.md](earlier-stat
 
 ## Computing on through a join
 
-No independent reader has checked these yet. See [computing-on.md](computing-on.md).
+An [independent reader](#from-fd492f3f) has checked these. See [computing-on.md](computing-on.md).
 
 | test | change |
 |---|---|
@@ -1767,7 +1767,7 @@ No independent reader has checked these yet. See [computing-on.md](computing-on.
 
 ## Rerouting
 
-No independent reader has checked these yet. See [rerouting.md](rerouting.md).
+An [independent reader](#from-fd492f3f) has checked these. See [rerouting.md](rerouting.md).
 
 | test | change |
 |---|---|
@@ -1783,7 +1783,7 @@ Its failure did show a real cost: a start had stopped collecting garbage, which 
 
 ## Lent sums
 
-No second reader has checked these yet.
+An [independent reader](#from-fd492f3f) has checked these.
 
 | test | change |
 |---|---|
@@ -1793,9 +1793,30 @@ No second reader has checked these yet.
 
 ## Spares and sites
 
-No independent reader has checked these yet. See [newcomers-and-churn.md](newcomers-and-churn.md).
+An [independent reader](#from-fd492f3f) has checked these. See [newcomers-and-churn.md](newcomers-and-churn.md).
 
 | test | change |
 |---|---|
 | `tests/simulation/checks/settling.py` | It demanded a place for every healthy worker, but a newcomer that would slow the run must now stay a spare. It excuses a worker only if the coordinator hears it, its machine has no place, it is no faster than any member, no further stage is allowed, and every stage already has three machines and a worker for each micro-batch. A reader found the first version weaker, which lacked the conditions on speed and stages. Seed 7000000042, with the faults of `test_a_coordinator_without_a_store_stays_while_etcd_is_away`, needs that. |
 | `tests/simulation/pools.py` | The seeds from 60,500,000,000 on also draw sites. Earlier seeds keep their faults. |
+
+## From fd492f3f
+
+An independent reader, a model that wrote none of the changes, read every line that the tests and checkers lost or changed since fd492f3f. It ran no GPU test.
+
+| change | verdict |
+|---|---|
+| A stop in a stalled update | **A weaker promise, and open.** No test was changed, but the reader gave the existing one a stage with three or four holders. In four cases of four, fd492f3f saved and this version saves nothing. The case now has [an entry](bugs/first-stall-of-all-holders-saves-nothing.md) and a test that is expected to fail. |
+| `test_an_evaluation_keeps_to_a_plan_for_lockstep` | **A limit was raised** after a failure: a plan may demand 824 MiB, where it was 820. The first version did not bound PyTorch's share at all. The peak is held to the plan as strictly as before. |
+| `checks/settling.py` | Weaker by design, and narrowly. The first version ignored speeds and further stages, and now checks both. Even that version excused only seed 7000000042 of 398. A planted planner that places no newcomers failed 5 of 60 seeds, with that excuse and without. |
+| `test_the_source_has_no_way_to_unpickle` | It first skipped the whole DCP reader. It now allows only that file's restricted loads, and caught three of three planted ones. |
+| `transient_error_between_two_of_a_bad_host` | Its fault changed, and it is as strict. It still fails without its fix. |
+| `test_open_seeds.py` | Its seed changed, to keep an open bug in view. The old seed has no violation. |
+| `test_a_run_whose_updates_outlast_the_stop_timeout…` | It failed once under load, since the stop rightly saved a step that had ended during the first checkpoint. It now demands that step too, and is as strict. |
+| `test_ties.py`, `test_parties.py`, `test_crashes.py`, the in-flight checks | Stricter. |
+| `test_last_holders.py`, `test_earlier_state.py` | They lost no line. |
+| `verify` after a corruption | Stricter: it now compares the last update of a worker that came back, which it had skipped. |
+| The deleted test of lent data | Its mechanism is gone, and the new one has tests. The simulation does not cover loans. |
+| `restless.py`, `test_crowd.py`, `test_plans.py`, `test_all_reduce.py` | Their workloads or expected values follow intended changes. As strict. |
+| P23 of the audit | The promise is stronger, but both audits still excuse a restore after a lost witness without asking whether a copy had room. The simulation checks that. |
+| Everything else | New cases, or names and signatures. As strict. |
