@@ -48,7 +48,6 @@ def write_job(folder: Path, imports: str, job: str) -> Path:
     return path
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/unchecked-hides-other-counts.md")
 def test_unchecked_exempts_only_the_count_that_it_names(tmp_path: Path) -> None:
     if not remembers(CountsInAList):
         pytest.fail("The count must act in a plain loop.")
@@ -58,7 +57,6 @@ def test_unchecked_exempts_only_the_count_that_it_names(tmp_path: Path) -> None:
     assert "each call changes the length of a list" in errors
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/reused-array-gives-other-weights.md")
 def test_an_array_that_changes_in_a_few_places_gives_its_weights_or_is_refused() -> None:
     def build() -> nn.Module:
         model, values = Base(), numpy.zeros((128, 64), numpy.float32)

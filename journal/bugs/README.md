@@ -155,8 +155,8 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 
 | bug | status |
 |---|---|
-| [With any `unchecked` name, a count that has no name of its own gets no trial](unchecked-hides-other-counts.md) | **open** |
-| [A builder that reuses a NumPy array can get other initial weights](reused-array-gives-other-weights.md) | **open** |
+| [With any `unchecked` name, a count that has no name of its own gets no trial](unchecked-hides-other-counts.md) | fixed |
+| [A builder that reuses a NumPy array can get other initial weights](reused-array-gives-other-weights.md) | fixed |
 | [A count can act in a way that the reading of the code misses](count-acts-unseen-by-the-reading.md) | fixed |
 | [`evaluate` takes an older checkpoint if the ledger has lost its end](evaluate-ignores-a-lost-ledger-entry.md) | fixed |
 | [A source repeats examples if one fork transforms it and the next does not](removed-transform-repeats-examples.md) | fixed |

@@ -1,13 +1,13 @@
 # With any `unchecked` name, a count that has no name of its own gets no trial
 
-Severity: wrong answer. Status: open.
+Severity: wrong answer. Status: fixed.
 
 **How it showed.** A job declared a log's count `unchecked`. Another count, the length of a list, scaled a view of the output after 60 calls. A run on two workers exited 0 with other bits than the reference. Without that name the job is refused.
 
 **Found by.** An independent tester, a model.
 
-**Cause.** [The reading of a pass](../leftovers.md) misses a change through such a view. The trials would see it, but such a job gets them only for numbers that have a name, and not for lengths, elements or closures.
+**Cause.** [The reading of a pass](../leftovers.md) misses a change through such a view. The trials would see it, but such a job got them only for numbers that have a name, and not for lengths, elements or closures.
 
-**Fix.** None yet. Until this find, such a job got no trial at all.
+**Fix.** Every number is tried, except those that have a declared name or are held by something that has.
 
-**Test.** `tests/test_open_finds.py::test_unchecked_exempts_only_the_count_that_it_names` is expected to fail.
+**Test.** `tests/test_open_finds.py::test_unchecked_exempts_only_the_count_that_it_names`.

@@ -16,6 +16,7 @@ import torch
 from torch import Tensor, UntypedStorage
 from torch.overrides import TorchFunctionMode
 
+from unbroken.device.host import tensor_digest
 from unbroken.errors import Refused
 from unbroken.numerics.digests import digest
 from unbroken.torch_private import (
@@ -31,7 +32,6 @@ _SMALL_BYTES = 16 << 10
 """A smaller tensor is computed at once, unless it depends on one that is not."""
 _FEW_ELEMENTS = 256
 """So is the result of such small operands, since it would take longer to ask for its size."""
-_SAMPLES = 16
 _READ_MEMORY = {"numpy", "tolist", "data_ptr", "untyped_storage", "storage", "apply_", "map_", "share_memory_"}
 _READ_MEMORY |= {f"__{name}__" for name in ("array", "deepcopy", "dlpack", "format", "reduce_ex", "repr")}
 """The methods of a tensor that reach its memory without an operation."""
@@ -266,8 +266,8 @@ def _mark_of(tensor: Tensor) -> object:
     """Shows a change, even one through NumPy. A copy of all that a builder loads would be the whole model."""
     if tensor.layout != torch.strided:
         return version_of(tensor)
-    places = torch.arange(_SAMPLES, device="cpu") * (tensor.numel() - 1) // (_SAMPLES - 1)
-    return version_of(tensor), repr(tensor.detach()[torch.unravel_index(places, tensor.shape)].tolist())
+    with without_modes():
+        return version_of(tensor), tensor_digest(tensor)
 
 
 def _run(operation: _Operation, storages: dict[Memory, UntypedStorage]) -> None:

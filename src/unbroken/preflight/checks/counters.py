@@ -4,8 +4,7 @@ Each process has its own count, which starts again at a resume. So a pass is run
 a pass changes. A count that is only kept, or that decides when to log, changes no result and is allowed.
 
 leftovers.py has read the pass's code before. A reading misses indirect changes, and a trial misses values that it does
-not try, so a layer that counts must pass both. If the job declares anything `unchecked`, only the numbers with
-other names are tried, since one without a name may be what it means.
+not try, so a layer that counts must pass both. What the job declares `unchecked` is not tried, nor is what it holds.
 """
 
 import itertools
@@ -17,7 +16,7 @@ from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
-from types import CellType, FrameType
+from types import CellType, FrameType, FunctionType
 from typing import Any, cast
 
 import numpy
@@ -64,11 +63,23 @@ def numbers(model: Model, index: int) -> dict[tuple[int, object], _Number]:
         return found
     exempt: set[int] = set()
     with suppress(Exception):  # As in `_numbers_within`.
-        items = [item for holder in reachable_state(roots, filled=True) for item in items_of(holder)]
-        declared = [value for key, value in items if key in job.unchecked]
+        declared = [value for name, value in _named_within(roots) if name in job.unchecked]
         exempt.update(map(id, reachable_state(declared, ignored=list(model.layers[index].modules()))))
-    named = {key: number for key, number in found.items() if number.name == key[1] and key[0] not in exempt}
-    return {key: number for key, number in named.items() if number.name not in job.unchecked}
+
+    def is_declared(holder: int, key: object) -> bool:
+        name = key[0] if isinstance(key, tuple) else key  # An element's key has its array's name and its place.
+        return holder in exempt or name in job.unchecked
+
+    return {place: number for place, number in found.items() if not is_declared(*place)}
+
+
+def _named_within(roots: list[object]) -> Iterator[tuple[object, object]]:
+    """Attributes, items and globals with their values, and the variables of closures with their cells."""
+    for holder in reachable_state(roots, filled=True, with_functions=True):
+        if isinstance(holder, FunctionType):
+            yield from zip(holder.__code__.co_freevars, holder.__closure__ or (), strict=True)
+        else:
+            yield from items_of(holder)
 
 
 def _numbers_within(roots: list[object]) -> dict[tuple[int, object], _Number]:
@@ -311,7 +322,7 @@ def _writer(holder: Any, key: Any) -> Callable[[Any], object] | None:
 
 
 def _acts_on(model: Model, index: int, name: str, value: float) -> Refused:
-    declared = way_on("unchecked", [*model.job.unchecked, name])
+    declared = way_on("unchecked", [*model.job.unchecked, name]) if name.isidentifier() else "name it in `unchecked`"
     return Refused(
         f"{model.name(index)} cannot be made exact: each call changes {name}, and when that is {value} the layer, or "
         "the data set or loss next to it, gives other results. Each worker keeps its own count, which starts again at "

@@ -51,7 +51,9 @@ class SharedState:
         }
 
 
-def reachable_state(roots: Sequence[object], ignored: Sequence[object] = (), filled: bool = False) -> Iterator[object]:
+def reachable_state(
+    roots: Sequence[object], ignored: Sequence[object] = (), filled: bool = False, with_functions: bool = False
+) -> Iterator[object]:
     """The objects that can hold state, nearest to `roots` first. With `filled`, only those that hold something now."""
     pending, seen, count = deque((root, 0) for root in roots), {id(one): one for one in ignored}, 0
     while pending and count < _MAX_OBJECTS:
@@ -59,6 +61,8 @@ def reachable_state(roots: Sequence[object], ignored: Sequence[object] = (), fil
         if id(found) in seen or isinstance(found, _SCALARS) or is_library(found):
             continue
         seen[id(found)] = found
+        if with_functions and isinstance(found, FunctionType):
+            yield found
         if not isinstance(found, FunctionType | MethodType | partial | tuple) and (not filled or items_of(found)):
             count += 1
             yield found
