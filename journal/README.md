@@ -249,7 +249,7 @@ Faults:
 
 Speed:
 
-- **The planner's charge on one-way pipelines is fitted to 497 hosts,** and no real run has used it. Are cluster-64 and short-64 no slower than at `bbf2f81a`? Only 64 real hosts can say.
+- **The planner's charge on one-way pipelines is fitted to 497 hosts,** and no real run has used it. Is short-64 no slower than at `bbf2f81a`? Only 64 real hosts can say. On those, `799ac894` ran cluster-64 1.06, 1.05 and 1.04 times as fast, in alternating runs of six timed steps with the same hashes.
 - **`unbroken plan` is about 20% too optimistic on separate hosts,** since it times the layers on one host, with no network traffic ([network-price.md](network-price.md)).
 - **The preflight times a large head up to a half too short,** so a first layout can still be corrected after two steps. The run with 8 to 14 layouts has not recurred ([first-layout.md](first-layout.md)).
 - **On local-12, the planner sometimes picks cuts that are 7 to 9% slower** ([step-overheads.md](step-overheads.md#what-is-left)), and about one join in four costs over half a step ([repair.md](repair.md#on-local-12)).

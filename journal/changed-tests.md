@@ -1820,3 +1820,5 @@ An independent reader, a model that wrote none of the changes, read every line t
 | `restless.py`, `test_crowd.py`, `test_plans.py`, `test_all_reduce.py` | Their workloads or expected values follow intended changes. As strict. |
 | P23 of the audit | The promise is stronger, but both audits still excuse a restore after a lost witness without asking whether a copy had room. The simulation checks that. |
 | Everything else | New cases, or names and signatures. As strict. |
+
+`test_tensors_stay_on_a_host_s_gpus…` failed once, since its last kill fell between the truncation and the writing of a worker's count of copied bytes. The job now replaces that file in one step. The test's own lines are unchanged, and no independent reader has seen this.

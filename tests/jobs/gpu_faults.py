@@ -41,7 +41,9 @@ class Trapped(nn.Linear):
             gpu = torch.cuda.get_device_properties(0).uuid if x.is_cuda else torch.ops.standin.gpu()
             Path(traps, f"gpu {gpu} {os.getpid()}").touch()
             if not x.is_cuda:
-                Path(traps, f"copied {os.getpid()}").write_text(str(torch.ops.standin.bytes_to_host()))
+                draft = Path(traps, f"draft {os.getpid()}")  # A kill must not leave the count empty.
+                draft.write_text(str(torch.ops.standin.bytes_to_host()))
+                draft.replace(Path(traps, f"copied {os.getpid()}"))
             for name, fault in FAULTS.items():
                 with suppress(FileNotFoundError):
                     os.rename(f"{traps}/{current_step()} {name}", f"{traps}/fired {name} {os.getpid()}")
