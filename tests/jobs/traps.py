@@ -89,6 +89,7 @@ PHASES = {
     "rerouted-forward": _rerouted("FORWARD"),
     "rerouted-backward": _rerouted("BACKWARD"),
     "collecting-stats": Point("unbroken.numerics.step:Step", "stats"),
+    "moving": Point("unbroken.numerics.step:Step", "move_to_new_scales", after=True),
     "evaluating": Point("unbroken.numerics.evaluation:Evaluation", "forward", lambda _, __, batch, *___: batch > 8),
     "evaluating-the-end": Point("unbroken.worker.pipeline:StageRuntime", "evaluate", _is_at_the_end, after=True),
     "all-reduce": Point("unbroken.comm.all_reduce:AllReduce", "_send", lambda _, key, *__: "out" in key),
@@ -125,6 +126,7 @@ _DIARY: dict[Point, Callable[..., tuple[object, ...]]] = {
     Point("unbroken.numerics.step:Step", "forget"): lambda s, layers, m: ("forget", s.number, layers[0], m),
     Point("unbroken.worker.router:Router", "_offload"): _offload_entry,
     PHASES["rerouting"]: lambda router, _, one: ("reroute", router.seq.number, one.chunk),
+    PHASES["moving"]: lambda step: ("moving", step.number),
     PHASES["giving"]: lambda *_: ("give", 0),
     PHASES["keeping-up"]: lambda _, __, result, *___: ("update", result.step),
 }

@@ -410,6 +410,8 @@ class Work(_Message, frozen=True, omit_defaults=True):
     compute: bool = False
     rescale: bool = False
     """Compute the same step again with new fixed-point scales, because a gradient did not fit its scale."""
+    keeps_passes: bool = False
+    """With `rescale`: only the all-reduce is repeated, since all votes had spare sums."""
     quotas: Quotas = ()
     """If set, these replace the layout's numbers of micro-batches per worker, from this step on."""
     evaluate: bool = False

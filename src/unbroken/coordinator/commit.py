@@ -207,12 +207,13 @@ class CommitProtocol:
         if retry := self.counter.check_inputs(step, votes, trains=True):
             self._retry(retry)
             return
-        self.balancer.observe(votes)
+        if not self.round.work.keeps_passes:
+            self.balancer.observe(votes)
         match outcome := self.counter.count(step, votes):
             case StepResult():
                 self._decide(outcome)
             case Rescale():
-                self._rescale(step)
+                self._rescale(step, keeps_passes=all(vote.stats.has_spare_sums for vote in votes.values()))
             case Retry():
                 self._retry(outcome)
 
@@ -236,12 +237,12 @@ class CommitProtocol:
         else:
             self.quiesce()
 
-    def _rescale(self, step: int) -> None:
+    def _rescale(self, step: int, keeps_passes: bool) -> None:
         command = self.round.work
         if command.rescale:  # The new scales were made for exactly these gradients.
             raise nondeterminism_error(step)
         again = m.Work(self.round.next_seq(), self.log.history(), compute=True, rescale=True, evaluate=command.evaluate)
-        self.round.start(again, Phase.COMPUTING)
+        self.round.start(replace(again, keeps_passes=keeps_passes), Phase.COMPUTING)
 
     def _decide(self, result: StepResult) -> None:
         """Commits the step, in memory only. The decision travels in the next command, which saves a round trip."""

@@ -53,6 +53,8 @@ class StepStats(msgspec.Struct, frozen=True, omit_defaults=True):
     """Of the micro-batches in `losses`, as far as they have any."""
     first_rate: tuple[int, str, float] | None = None
     """The layer, the name and this step's learning rate of the earliest layer state that this worker trains."""
+    has_spare_sums: bool = False
+    """Whether this worker could take new scales without computing a pass again. See spare_sums.py."""
 
 
 class StepResult(msgspec.Struct, frozen=True, omit_defaults=True):

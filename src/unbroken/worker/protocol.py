@@ -80,6 +80,7 @@ class Compute(Task):
     evaluate: bool = False
     train: bool = True
     disputed: m.Disputed | None = None
+    keeps_passes: bool = False
 
 
 @dataclass(frozen=True, eq=False)
@@ -367,9 +368,8 @@ class WorkerProtocol:
                 if command.learners:
                     tasks.append(SendUpdates(seq, command.learners))
                 if (train := command.compute) or command.evaluate:
-                    tasks.append(
-                        Compute(seq, command.rescale, command.quotas, command.evaluate, train, command.disputed)
-                    )
+                    what = command.rescale, command.quotas, command.evaluate, train, command.disputed
+                    tasks.append(Compute(seq, *what, command.keeps_passes))
                 return tasks
             case m.Learn():
                 self._prepared = None
