@@ -17,9 +17,10 @@ from unbroken.device.interface import Device
 from unbroken.numerics import fixed_point
 from unbroken.numerics.accumulator import ParameterView
 
-_RISES = ((1 << 12, 10), (1 << 20, 4))
-_RISE_IF_LARGER = 3
-"""Up to so many elements, a parameter's amax exponent is taken to be at most so far above its first gradient's."""
+
+def _likely_rise(elements: int) -> int:
+    """How far a step's amax exponent may lie above its first gradient's. Few elements vary more than many."""
+    return max((28 - elements.bit_length()) // 2, 3)
 
 
 class SpareSums:
@@ -38,8 +39,7 @@ class SpareSums:
         if first == fixed_point.ALL_ZERO:
             return
         self._has_begun.add(view)
-        rise = next((rise for size, rise in _RISES if view.sum.size <= size), _RISE_IF_LARGER)
-        for amax in range(first, first + rise + 1) if first != fixed_point.NOT_FINITE else ():
+        for amax in range(first, first + _likely_rise(view.sum.size) + 1) if first != fixed_point.NOT_FINITE else ():
             if not fixed_point.fits(view.scale, amax) and (elements := self._take(view.sum.size)) is not None:
                 view.add_spare(amax, self._device.new_sum(view.trainable.parameter, elements, elements, 0))
 
