@@ -539,6 +539,7 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 |---|---|
 | [The export lacks the extra state of a `model` itself](export-lacks-the-model-s-extra-state.md) | **open** |
 | [A coordinator that was elected after the run had finished evicted healthy workers](successor-evicts-a-finished-run.md) | fixed |
+| [Hosts that started one after another all connected to the coordinator](trickling-crowd-is-not-seen.md) | fixed |
 | [A count for a log is refused if it shares a dictionary with a setting](count-among-settings-is-refused.md) | **open** |
 | [A `collate` with its own generator was refused with a false cause](own-generator-in-collate-blames-a-layer.md) | fixed |
 | [A copy in spare memory took a worker past `--memory` at a hand-over](copy-in-memory-exceeds-the-limit.md) | fixed |

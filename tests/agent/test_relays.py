@@ -325,3 +325,12 @@ def test_a_relay_that_freezes_alone_is_replaced(tmp_path: Path) -> None:
         _relay_processes(c.hosts[frozen])[0].suspend()
         _relays(c, without=frozen)
         assert not evictions(c.hosts[0], since)
+
+
+def test_relays_are_appointed_for_the_hosts_that_have_only_been_announced() -> None:
+    relays = Relays("c:1", m.RouteTable(), 12, 5)
+    relays.review(_heartbeats(10, relays, 0), 0)
+    assert not relays.appointed
+    relays.announced = 30
+    relays.review(_heartbeats(10, relays, 1), 1)
+    assert len(relays.appointed) == 5 and relays.table.turns == 1

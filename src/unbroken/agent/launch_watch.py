@@ -55,6 +55,10 @@ class LaunchWatch:
         """Whether this host has been frozen, or has lacked the store, since it last saw that its launch stands."""
         return self._was_away or time.monotonic() - self._ran_at > self._host.settings.deadline + _LONGEST_PAUSE
 
+    @property
+    def is_starting(self) -> bool:
+        return self._host.crowd.is_counted
+
     def run(self) -> NoReturn:
         """Needs a thread of its own, since the store may hang."""
         deadline, looked_at = self._host.settings.deadline, -math.inf

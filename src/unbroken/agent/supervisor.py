@@ -342,6 +342,7 @@ class Supervisor:
         is_frozen = self.workers.has_frozen_worker(now)
         heartbeat = replace(heartbeat, setbacks=self.workers.setbacks.current, has_frozen_worker=is_frozen)
         heartbeat = replace(heartbeat, checks=self._checks, has_finished=isinstance(self._ended, events.Finished))
+        heartbeat = replace(heartbeat, is_starting=self.watch.is_starting)
         self.client.connections.send(heartbeat, now, self.client.is_lost)
 
 

@@ -999,6 +999,8 @@ class HostHeartbeat(_Message, frozen=True, omit_defaults=True):
     watchers: dict[str, str] = {}
     has_finished: bool = False
     """Whether the host has heard that the run has finished. Its workers then exit on purpose."""
+    is_starting: bool = False
+    """Whether etcd may still count the host among those that are starting."""
 
 
 class RouteTable(msgspec.Struct, frozen=True):

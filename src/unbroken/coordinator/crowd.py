@@ -1,6 +1,7 @@
 """Counts the hosts that are starting at the same time, with one key in etcd for each. No guarantee depends on it.
 
-In a crowd a few hosts go first (agent/turns.py), and the first layout waits for the others (rendezvous.py).
+In a crowd a few hosts go first (agent/turns.py), relays are appointed for the others before those come (relays.py),
+and the first layout waits for them (rendezvous.py).
 """
 
 import secrets
@@ -23,9 +24,12 @@ class Crowd:
     def __init__(self, etcd: Etcd, token: str, directory: str) -> None:
         self._etcd, self._token, self._directory = etcd, token, directory
         self._name, self._has_left = secrets.token_hex(8), threading.Event()
+        self.is_counted = False
+        """Whether this host may have a key."""
 
     def enter(self) -> None:
         """Counts this host until `leave`. Neither call waits for etcd."""
+        self.is_counted = True
         REAL_SYSTEM.start("crowd", self._hold_a_key)
 
     def leave(self) -> None:
@@ -49,3 +53,4 @@ class Crowd:
                 self._has_left.wait()
                 self._etcd.delete(self._prefix + self._name)
             self._has_left.wait(_RETRY_SECONDS)
+        self.is_counted = False

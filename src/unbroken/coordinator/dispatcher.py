@@ -104,12 +104,17 @@ class Dispatcher:
             self.subscribers.review_relays(self._membership.now)
         self._coordinator.expect(self.subscribers.workers)
 
-    def hosts_are_starting(self, hosts: int) -> None:
-        self._coordinator.rendezvous.hosts_are_starting(hosts, arrived=len(self.subscribers))
-        if hosts > FEW_HOSTS:  # The lease, heartbeats and events then follow the rules for a large run at once.
-            self.subscribers.size = max(self.subscribers.size, hosts)
-            self.subscribers.review_relays(self._membership.now)
+    def hosts_are_starting(self, hosts: int, settled: int) -> None:
+        """Takes etcd's count, and `Subscribers.settled` from just before it. So no host is counted twice."""
+        subscribers, size = self.subscribers, hosts + settled
+        self._coordinator.rendezvous.hosts_are_starting(hosts, arrived=len(subscribers))
+        self.relays.announced = size if hosts else 0
+        if not hosts or self._coordinator.ended:
+            return
+        if size > FEW_HOSTS:  # The lease, heartbeats and events then follow the rules for a large run at once.
+            subscribers.size = max(subscribers.size, size)
             self._membership.world_size = max(self._membership.world_size, hosts)
+        subscribers.review_relays(self._membership.now)
 
     def take_closed(self, now: float, unsure: bool) -> int:
         """Handles closed connections. If a rival coordinator has taken those workers, returns its term, and else 0.

@@ -23,6 +23,8 @@ class Relays:
         self.table = inherited.changed(coordinator=address)
         self.appointed: set[str] = set()
         """The hosts that are to run a relay. Some may not have started it yet."""
+        self.announced = 0
+        """While hosts are starting: how many the run will have with them."""
         self._inherited, self._awaits_hosts = set(inherited.relays), True
         self._listed: dict[str, str] = {}
         """The address of each host's relay, which a host no longer reports once it is stopping."""
@@ -49,7 +51,7 @@ class Relays:
         running = {name: able[name] for name in self.appointed if able[name]}
         self._awaits_hosts &= now < self._deadline
         self._inherited = self._inherited - {*running.values()} if self._awaits_hosts else set()
-        coming = max(size - len(hosts), 0) if size > FEW_HOSTS else 0
+        coming = max(max(size if size > FEW_HOSTS else 0, self.announced) - len(hosts), 0)
         wanted = self._wanted([heartbeat for heartbeat, _ in hosts.values()], coming)
         turns = max(wanted, 1) if len(hosts) + coming > FEW_HOSTS else 1
         if self._awaits_hosts:  # The first few hosts do not show how many workers the others have.

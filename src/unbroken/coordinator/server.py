@@ -66,7 +66,7 @@ _OBJECTS_PER_COLLECTION = 50_000
 """Reports hold no cycles, and with the default the garbage collector would scan each of them several times."""
 _LINGER_SECONDS = 0.3
 """How long the coordinator stays after its host begins to stop, in case all hosts do and a checkpoint is needed."""
-_CROWD_SECONDS = 0.25  # Between two counts of the starting hosts.
+_CROWD_SECONDS = 0.25  # Between two counts of the starting hosts, until the first layout.
 _LAST_LENDERS = 3  # So many hosts may be asked in turn to record the end of a run that borrows its store.
 
 
@@ -204,7 +204,7 @@ class _Server:
         for source in (listener.router, listener.monitor, self._inbox.bell, self._agent.fileno()):
             poller.register(source, zmq.POLLIN)
         self._lease.keep(lambda term: self._inbox.post(partial(self._resign, term)))
-        if self._candidacy.started and not self._candidacy.owns_etcd:
+        if not self._candidacy.owns_etcd:
             REAL_SYSTEM.start("crowd", self._count_the_crowd)
         REAL_SYSTEM.start("orders", self._read_orders)
         tick_ms = min(math.ceil(1000 * deadline / _TICKS_PER_DEADLINE), _MAX_TICK_MS)
@@ -252,13 +252,15 @@ class _Server:
         return None
 
     def _count_the_crowd(self) -> None:
-        """Runs on a thread of its own, until the first layout."""
+        """Runs on a thread of its own, since a crowd may come to a run at any time."""
         settings, token = self._candidacy.settings, self._candidacy.credentials.token
         crowd = Crowd(Etcd(settings.etcd, timeout=settings.deadline, token=token), token, settings.directory)
-        while self._coordinator.balancer.layout is None:
+        while True:
+            settled = self._subscribers.settled
             if (hosts := crowd.size()) is not None:
-                self._inbox.post(partial(self._dispatcher.hosts_are_starting, hosts))
-            time.sleep(_CROWD_SECONDS)
+                self._inbox.post(partial(self._dispatcher.hosts_are_starting, hosts, settled))
+            is_starting = self._candidacy.started and self._coordinator.balancer.layout is None
+            time.sleep(_CROWD_SECONDS if is_starting else CHECK_SECONDS)
 
     def _read_orders(self) -> None:
         """Runs on a thread of its own. The storage thread reports any trouble with the store."""

@@ -56,6 +56,11 @@ class Subscribers:
     def names(self) -> Collection[str]:
         return self._hosts.keys()
 
+    @property
+    def settled(self) -> int:
+        """The hosts that a count of the starting ones leaves out from now on. Any thread may call this."""
+        return sum(not host.heartbeat.is_starting for host in list(self._hosts.values()))
+
     def tell_to_leave(self, hosts: Collection[str]) -> None:
         after = SequenceNumber(self._generation, self._count)
         batch = EventBatch(after, (), hosts=self.size, time=self.time, must_leave=True)

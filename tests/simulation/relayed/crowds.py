@@ -60,7 +60,8 @@ class _Leader(RelayedLeader):
         super()._count_workers()
         if self.machine.balancer.layout is None:
             starting = self.run.yet_to_start + sum(host.alive and not host.followed for host in self.run.hosts)
-            self.dispatcher.hosts_are_starting(starting)
+            settled = sum(host.alive and bool(host.followed) for host in self.run.hosts)
+            self.dispatcher.hosts_are_starting(starting, settled)
 
     def _enter(self, call: Callable[..., None], *arguments: Any) -> None:
         if not self._waiting:

@@ -12,6 +12,7 @@ from unbroken.agent import routes
 from unbroken.agent.connections import AgentConnections
 from unbroken.comm import messages as m
 from unbroken.coordinator.membership import Membership
+from unbroken.coordinator.rendezvous import FEW_HOSTS
 
 _HOSTS, _FAN_IN = 100, 24
 _MOST_CONNECTIONS = 60
@@ -45,6 +46,15 @@ def test_the_same_crowd_overruns_the_coordinator_if_all_may_connect_to_it(monkey
     monkeypatch.setattr(AgentConnections, "may_dial", True)
     crowd = _arriving()
     crowd.until(lambda: len(crowd.run.leaders) > 2, within=3 * DEADLINE)
+
+
+def test_hosts_that_start_one_after_another_are_a_crowd_too() -> None:
+    """At no time are enough of them starting for that."""
+    crowd = Crowd(FEW_HOSTS + 10, fan_in=_FAN_IN)
+    crowd.arrive(12, seconds=0)
+    crowd.arrive(FEW_HOSTS - 2, seconds=0)
+    crowd.until_all_train(within=3 * DEADLINE)
+    assert crowd.connections < FEW_HOSTS + 10
 
 
 def test_the_coordinator_may_be_lost_while_the_crowd_arrives() -> None:
