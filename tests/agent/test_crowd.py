@@ -22,8 +22,13 @@ from unbroken.coordinator.rendezvous import FEW_HOSTS, Rendezvous
 
 
 @pytest.fixture
-def last_host(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Host]:
-    """A host that draws the last place in the smallest crowd."""
+def crowds() -> list[Crowd]:
+    return []
+
+
+@pytest.fixture
+def last_host(tmp_path: Path, monkeypatch: pytest.MonkeyPatch, crowds: list[Crowd]) -> Iterator[Host]:
+    """The last host of the smallest crowd to have checked the job."""
     monkeypatch.setattr(random, "uniform", max)
     monkeypatch.setattr(turns, "stored_run", lambda _: RUN)
     monkeypatch.setattr(turns, "_DOUBLING_SECONDS", 3600)
@@ -31,15 +36,27 @@ def last_host(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Host]
     try:
         host = host_of(tmp_path, server.endpoint)
         eventually(lambda: host.crowd.size() == 0, "etcd")
-        crowds = [host.crowd, *(Crowd(host.etcd, TOKEN, str(tmp_path)) for _ in range(FEW_HOSTS))]
+        crowds += [host.crowd, *(Crowd(host.etcd, TOKEN, str(tmp_path)) for _ in range(FEW_HOSTS))]
         for crowd in crowds:
             crowd.enter()
         eventually(lambda: host.crowd.size() == FEW_HOSTS + 1, "the crowd")
+        assert [crowd.queue_up() for crowd in crowds[1:]] == list(range(FEW_HOSTS))
         yield host
         for crowd in crowds:
             crowd.leave()
     finally:
         server.stop()
+
+
+def test_the_hosts_that_have_checked_the_job_first_go_first(last_host: Host, crowds: list[Crowd]) -> None:
+    for crowd in crowds[3:]:
+        crowd.leave()
+    for _ in range(FEW_HOSTS):
+        crowds.append(Crowd(last_host.etcd, TOKEN, last_host.settings.directory))
+        crowds[-1].enter()
+    eventually(lambda: last_host.crowd.size() == FEW_HOSTS + 3, "hosts that are still checking")
+    turns.await_turn(last_host)
+    assert 2 <= last_host.place * (FEW_HOSTS + 3) <= 3
 
 
 def test_a_host_in_a_crowd_waits_until_the_run_has_a_coordinator(last_host: Host) -> None:

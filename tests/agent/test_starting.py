@@ -1,9 +1,11 @@
 """A start avoids needless work: extra processes, imports, checkpoint reads, and measuring the hosts' speeds again."""
 
+import os
 import subprocess
 import sys
 import tempfile
 from collections import Counter
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
@@ -11,6 +13,8 @@ import pytest
 from tests.support.fault_trial import Trial, reference, settled
 from tests.support.harness import sets, unbroken
 from tests.support.inprocess import path
+from tests.support.servers import eventually
+from unbroken.agent.etcd_server import EtcdServer
 from unbroken.checkpoint.records.run import read_status
 from unbroken.checkpoint.store import open_store
 from unbroken.comm import messages as m
@@ -92,6 +96,54 @@ def test_a_later_host_only_surveys_the_layers_unless_something_has_changed_that_
     (tmp_path / "flag").unlink()
     monkeypatch.setenv("FLAG", "")
     assert "run twice on the same input" in start(2)
+
+
+_JOB_WITH_A_SLOW_HOST = """
+import os, pathlib, posix, sys, time, torch, unbroken
+
+def kind():
+    return posix.environ.get(b"host_kind".upper())  # A verdict notes the variables that a job names.
+
+def has_been_offered_a_verdict():
+    links = (link for link in pathlib.Path("/proc/self/fd").iterdir() if link.exists())
+    return any("unbroken-verdicts" in os.readlink(link) and link.stat().st_size for link in links)
+
+class Layer(torch.nn.Linear):
+    def __init__(self, is_head=False):
+        super().__init__(4, 4)
+        self.is_head = is_head
+        role = pathlib.Path("/proc/self/comm").read_text().strip()
+        print(os.getpid(), role, is_head, "is built", file=sys.stderr)
+        while kind() and role == "ub-preflight" and not has_been_offered_a_verdict():
+            time.sleep(0.1)
+        self.weight.register_hook(lambda gradient: gradient * (1 + (kind() == b"unlike" and is_head)))
+
+def job(seed):
+    return unbroken.Job(
+        layers=[Layer, Layer, Layer, lambda: Layer(True)],
+        dataset=[(torch.ones(4), torch.ones(4))] * 8,
+        loss=lambda output, target: ((output - target).square().sum(), len(target)),
+        optimizer=lambda named: torch.optim.SGD(named),
+        global_batch=4, micro_batch=2, steps=10**6,
+    )
+"""
+
+
+@pytest.mark.parametrize("kind", ["slow", "unlike"])
+def test_a_slow_host_leaves_off_its_checks_if_they_bear_out_a_verdict_that_comes(tmp_path: Path, kind: str) -> None:
+    (job := tmp_path / "slow_host.py").write_text(_JOB_WITH_A_SLOW_HOST)
+    with ExitStack() as stack:
+        stack.callback((etcd := EtcdServer()).stop)
+        trial = stack.enter_context(Trial(tmp_path, job=job))
+        one_core = "env", f"HOST_KIND={kind}", "taskset", "-c", str(min(os.sched_getaffinity(0)))
+        slow = trial.join(etcd.endpoint, 1, prefix=one_core)
+        eventually(lambda: "is built" in slow.errors, "the slow host's survey")
+        trial.join(etcd.endpoint, 1).wait_for("started")
+        slow.wait_for("started") if kind == "slow" else slow.wait(2)
+        built = {tuple(line.split()[:3]) for line in slow.errors.splitlines() if "ub-preflight" in line}
+        with_all_layers = sum(count == 2 for count in Counter(pid for pid, *_ in built).values())
+        assert with_all_layers == (1 if kind == "slow" else 3)  # The survey, the plain loop and the isolated layers.
+        assert kind == "slow" or "computes something else" in slow.errors
 
 
 _JOB_WITH_A_WIDE_HEAD = """

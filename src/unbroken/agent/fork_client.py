@@ -55,7 +55,6 @@ class PreflightRole(msgspec.Struct, frozen=True, tag="ub-preflight"):
     settings: Settings
     only_plans: bool = False  # If not, the process tells the agent how long the job took to load.
     saved_step: int = 0  # The rates are hashed at least as far as this.
-    verdicts: list[bytes] = []  # See preflight_runner/passed_checks.py.
     flops: float | None = None  # With `only_plans`, the layers' times are for a worker that sustains so many.
 
 
@@ -286,7 +285,7 @@ class ForkClient:
                 self._start()
         raise UnbrokenError("Could not start a process. Is PyTorch installed, and is there memory left?")
 
-    def run(self, role: PreflightRole | InitFromRole | DataCheckRole) -> bytes:
+    def run(self, role: PreflightRole | InitFromRole | DataCheckRole, *descriptors: int) -> bytes:
         """Runs a process to its end, and returns the answer that it wrote."""
         for _, early in self._early if isinstance(role, DataCheckRole) else ():
             early.wait_for_a_message(self._early_due - time.monotonic())
@@ -294,7 +293,7 @@ class ForkClient:
             open(create_memory_file("unbroken-answer"), "rb") as answer,
             open(create_memory_file("unbroken-place")) as place,
         ):
-            child, began = self.start(role, answer.fileno(), place.fileno()), time.monotonic()
+            child, began = self.start(role, answer.fileno(), place.fileno(), *descriptors), time.monotonic()
             due = _EXPLAIN_SECONDS
             while child.poll() is None:
                 time.sleep(_POLL_SECONDS)

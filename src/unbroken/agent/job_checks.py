@@ -1,8 +1,10 @@
 """The stages of an agent's start that concern the job: the preflight, and the comparison with the run in --dir."""
 
 import dataclasses
-from collections.abc import Sequence
-from contextlib import suppress
+import os
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from functools import partial
 
@@ -23,6 +25,8 @@ from unbroken.agent.host import Host
 from unbroken.agent.init_from import start as init_from
 from unbroken.agent.init_from.forked_preflight import for_run, needs_first_weights
 from unbroken.agent.spot_checks.source_snapshot import read_sources
+from unbroken.agent.turns import look_for_verdicts
+from unbroken.agent.verdict_file import VerdictFile
 from unbroken.checkpoint import catalog
 from unbroken.checkpoint.origin import Origin
 from unbroken.checkpoint.records.fingerprints import has_old_hashes
@@ -35,7 +39,9 @@ from unbroken.checkpoint.records.run import (
 from unbroken.checkpoint.records.verdicts import read_verdicts, share_verdict
 from unbroken.checkpoint.store import Store, StoreError
 from unbroken.comm.settings import InitFrom, Settings
+from unbroken.comm.system import REAL_SYSTEM
 from unbroken.errors import Damaged, JobFailed, Refused
+from unbroken.memory_files import create_memory_file
 from unbroken.plan.planner import Planner
 from unbroken.preflight.fingerprint import PreflightResult, Samples
 from unbroken.preflight.profile import JobProfile
@@ -63,11 +69,31 @@ def check_job(host: Host) -> CheckedJob:
         flag, directory = host.settings.init_from, host.settings.directory
         saved = saved or init_from.expected_step(flag, host.store, directory, host.stack, refuses=host.is_local)
         inherited = [] if verdicts else init_from.parent_s_verdicts(flag)
-    preflight = preflight_job(host.fork_client, host.settings, saved, verdicts=verdicts + inherited)
+    with _offering_verdicts(host, verdicts + inherited) as offered:
+        preflight = preflight_job(host.fork_client, host.settings, saved, verdicts=offered)
     verdict, preflight = preflight.verdict, replace(preflight, verdict=b"")
     checker = CheckerRole(host.settings, preflight, read_sources(preflight))
     _fitting_profile(preflight, like_footprint(footprints, preflight.profile.footprint), host)
-    return CheckedJob(preflight, saved, checker, b"" if verdict in verdicts else verdict)
+    is_stored = verdict in offered.added and verdict not in inherited
+    return CheckedJob(preflight, saved, checker, b"" if is_stored else verdict)
+
+
+@contextmanager
+def _offering_verdicts(host: Host, known: list[bytes]) -> Iterator[VerdictFile]:
+    file, is_over = VerdictFile(create_memory_file("unbroken-verdicts")), threading.Event()
+    file.add(known)
+
+    def look() -> None:
+        if not host.is_local:
+            look_for_verdicts(host, file.add, is_over)
+        is_over.wait()
+        os.close(file.descriptor)  # Only now, since the store may have answered late.
+
+    REAL_SYSTEM.start("verdicts", look)
+    try:
+        yield file
+    finally:
+        is_over.set()
 
 
 def recheck_job(host: Host, job: CheckedJob) -> CheckedJob:
@@ -135,11 +161,12 @@ def preflight_job(
     settings: Settings,
     saved_step: int = 0,
     only_plans: bool = False,
-    verdicts: Sequence[bytes] = (),
+    verdicts: VerdictFile | None = None,
     flops: float | None = None,
 ) -> PreflightResult:
     """Runs the preflight in a child process, and raises the error that stopped it, if any."""
-    if not (data := fork_client.run(PreflightRole(settings, only_plans, saved_step, list(verdicts), flops))):
+    descriptors = [verdicts.descriptor] if verdicts else []
+    if not (data := fork_client.run(PreflightRole(settings, only_plans, saved_step, flops), *descriptors)):
         raise Refused(f"The job file {settings.job.path} ended its process while it was loaded.")
     return msgspec.msgpack.decode(data, type=Answer[PreflightResult]).result()
 

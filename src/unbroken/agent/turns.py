@@ -1,15 +1,19 @@
 """The stage of an agent's start that keeps a crowd of hosts from flooding etcd and the store.
 
-Beginning or resuming a run takes hundreds of requests, and joining a live one takes a few dozen. So a few hosts go
-first, and the others follow once the run has a coordinator, at a pace at which etcd and the store still answer quickly.
+Beginning or resuming a run takes hundreds of requests, and joining a live one takes a few dozen. So the first few
+hosts that have checked the job go ahead. The others follow in their order once the run has a coordinator, at a pace at
+which etcd and the store still answer quickly. The fastest hosts thus coordinate, relay, and share their verdict.
 """
 
 import random
+import threading
 import time
+from collections.abc import Callable
 from contextlib import suppress
 
 from unbroken.agent.host import Host
 from unbroken.checkpoint.records.run import stored_run
+from unbroken.checkpoint.records.verdicts import read_verdicts
 from unbroken.comm.etcd import EtcdAway
 from unbroken.coordinator.election import has_claim
 from unbroken.coordinator.rendezvous import FEW_HOSTS
@@ -17,18 +21,31 @@ from unbroken.errors import UnbrokenError
 
 _FIRST_HOSTS, _DOUBLING_SECONDS = 6, 8.0
 """About so many hosts go first. They may die or be refused, so their number keeps doubling."""
-_LOOKS_PER_SECOND = 200  # By the whole crowd.
+_LOOKS_PER_SECOND, _LOOKS_FOR_VERDICTS = 200, 400  # By the whole crowd. The second kind takes one request.
 _QUICK_SECONDS = 0.4
+_FIRST_LOOK_SECONDS = 5.0  # No host imports PyTorch and checks a job sooner.
 
 
 def await_turn(host: Host) -> None:
     """A host without workers never waits, since it makes the best coordinator."""
     if host.is_local or not host.settings.workers or (hosts := host.crowd.size() or 0) <= FEW_HOSTS:
         return
+    if (ahead := host.crowd.queue_up()) is not None:
+        host.place = (min(ahead, hosts - 1) + host.place) / hosts
     began, place = time.monotonic(), host.place * hosts
     host.look_seconds = hosts / _LOOKS_PER_SECOND
     while place > _FIRST_HOSTS * 2 ** ((time.monotonic() - began) / _DOUBLING_SECONDS) and not _may_follow(host):
         time.sleep(host.look_seconds * random.uniform(0.5, 1.5))
+
+
+def look_for_verdicts(host: Host, offer: Callable[[list[bytes]], None], is_over: threading.Event) -> None:
+    """During the preflight, offers it what the hosts that started beside this one have shared. It needs a thread."""
+    began, seconds, hosts = time.monotonic(), _FIRST_LOOK_SECONDS, 0
+    while not is_over.wait(seconds * random.uniform(0.5, 1.5)):
+        with suppress(UnbrokenError):  # The stages after the preflight report it.
+            offer(read_verdicts(host.feed.store))
+        hosts = hosts or host.crowd.size() or 1
+        seconds = max(hosts / _LOOKS_FOR_VERDICTS, (time.monotonic() - began) / 20)
 
 
 def _may_follow(host: Host) -> bool:

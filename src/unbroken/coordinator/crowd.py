@@ -24,6 +24,7 @@ class Crowd:
     def __init__(self, etcd: Etcd, token: str, directory: str) -> None:
         self._etcd, self._token, self._directory = etcd, token, directory
         self._name, self._has_left = secrets.token_hex(8), threading.Event()
+        self._lease = 0
         self.is_counted = False
         """Whether this host may have a key."""
 
@@ -41,6 +42,18 @@ class Crowd:
             return self._etcd.count(self._prefix)
         return None
 
+    def queue_up(self) -> int | None:
+        """For a host that has checked the job. Returns how many such hosts are ahead of it, or None if etcd is away."""
+        with suppress(EtcdAway):
+            if self._lease:
+                self._etcd.swap(self._queue + self._name, 0, b"", self._lease)
+                return max(self._etcd.count(self._queue) - 1, 0)
+        return None
+
+    @property
+    def _queue(self) -> str:
+        return f"{self._prefix.removesuffix('/')}-checked/"
+
     @cached_property
     def _prefix(self) -> str:
         return f"{_ROOT}{Keys(self._token, ascii(self._directory)).sign(b'crowd').hex()[:32]}/"
@@ -48,9 +61,9 @@ class Crowd:
     def _hold_a_key(self) -> None:
         while not self._has_left.is_set():
             with suppress(EtcdAway):  # It may start later than the hosts.
-                lease = self._etcd.grant(_LEASE_SECONDS)
-                self._etcd.swap(self._prefix + self._name, 0, b"", lease)
+                self._lease = self._etcd.grant(_LEASE_SECONDS)
+                self._etcd.swap(self._prefix + self._name, 0, b"", self._lease)
                 self._has_left.wait()
-                self._etcd.delete(self._prefix + self._name)
+                self._etcd.revoke(self._lease)
             self._has_left.wait(_RETRY_SECONDS)
         self.is_counted = False

@@ -41,9 +41,14 @@ _WINDOW_DIVISOR = 3  # The plain loop holds as many layers at once as fit in a t
 
 
 def check_layers(
-    job: Job, limits: Limits, saved_step: int, pool: SideBySide, before: Sequence[LayerProbe] = ()
+    job: Job,
+    limits: Limits,
+    saved_step: int,
+    pool: SideBySide,
+    offered: Callable[[], CheckedLayers | None],
+    before: Sequence[LayerProbe] = (),
 ) -> CheckedLayers:
-    """`before` is as for `LayerProbes`."""
+    """It leaves off once it is `offered` a verdict that its own results bear out. `before` is as for `LayerProbes`."""
     log, memory = CallLog(), limits.memory
     model = empty_model(job, log.announce)
     model.saved_step = saved_step
@@ -63,7 +68,12 @@ def check_layers(
         loop_check = replace(loop_check, has_room_for_both=pool.has_room_for_two(largest))
         plain_loop = _supervise(pool, partial(loop_check.compare, groups), list[GroupResult] | str, 2 * largest)
     try:
-        found.extend(layers.results())  # They are kept up to any error.
+        for probed in layers.results():
+            found.append(probed)
+            other = offered() if is_surveyed else None
+            if other and _covers(other, job) and _has_survey(other, layers) and layers.bear_out(other.found, found):
+                pool.abandon()
+                return _taken_over(other, layers, log)
     except JobFailed as error:
         if found and not isinstance(error, NoAnswer):  # The layer may depend on an earlier one.
             pool.abandon()
@@ -80,7 +90,7 @@ def check_layers(
         pool.abandon()
         log.close()
         job = with_plan(job, plan) if has_other_optimizers else job
-        return check_layers(job, limits, saved_step, pool, () if has_other_optimizers else probes)
+        return check_layers(job, limits, saved_step, pool, offered, () if has_other_optimizers else probes)
     (plain,) = pool.results(plain_loop)
     plain, warnings = ([], [plain]) if isinstance(plain, str) else (plain, [])
     compare_with_probes(job, probes, plain)
@@ -96,21 +106,32 @@ def check_layers(
 
 def confirmed(job: Job, limits: Limits, pool: SideBySide, checked: CheckedLayers) -> CheckedLayers | None:
     """Adds this host's times and texts, if a new survey finds the layers that were `checked`."""
-    schedules = (schedule for probed in checked.found for schedule in probed.probe.schedules.values())
-    if any(steps_in(schedule) < job.steps for schedule in schedules):  # The table of rates must be made anew.
-        return None
-    if any(0 < probed.probe.tried_steps < job.steps for probed in checked.found):
+    if not _covers(checked, job):
         return None
     plan, log = checked.optimizers, CallLog()
     job = with_plan(job, plan if plan.changes_settings else OptimizerPlan(own_names=plan.own_names))
     probes = [probed.probe for probed in checked.found]
     layers = LayerProbes(empty_model(job, log.announce), replace(limits, log=log), pool, probes)
-    is_same = layers.start(with_probes=False) and survey_digest(layers.surveys) == checked.survey
-    times = log.close(checked.call_times)
-    if not is_same:
-        return None
-    seconds, late = typical_seconds(layers.surveys), late_texts(layers.surveys)
-    return msgspec.structs.replace(checked, call_times=times, typical_seconds=seconds, late=late)
+    is_same = layers.start(with_probes=False) and _has_survey(checked, layers)
+    taken = _taken_over(checked, layers, log)
+    return taken if is_same else None
+
+
+def _covers(checked: CheckedLayers, job: Job) -> bool:
+    """Whether its table of rates and its trials of later steps reach the job's last step."""
+    probes = [probed.probe for probed in checked.found]
+    has_rates = all(steps_in(schedule) >= job.steps for probe in probes for schedule in probe.schedules.values())
+    return has_rates and not any(0 < probe.tried_steps < job.steps for probe in probes)
+
+
+def _has_survey(checked: CheckedLayers, layers: LayerProbes) -> bool:
+    return survey_digest(layers.surveys) == checked.survey
+
+
+def _taken_over(checked: CheckedLayers, layers: LayerProbes, log: CallLog) -> CheckedLayers:
+    """Closes the log."""
+    times, seconds, late = log.close(checked.call_times), typical_seconds(layers.surveys), late_texts(layers.surveys)
+    return msgspec.structs.replace(checked, call_times=times, typical_seconds=seconds, late=late, is_own=False)
 
 
 def _supervise(pool: SideBySide, check: Callable[[], object], kind: Any, memory: int) -> Piece:

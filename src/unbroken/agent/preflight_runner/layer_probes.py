@@ -58,7 +58,7 @@ class LayerProbes:
         """Takes an empty model. The probes from `before`, if any, tell later layers which gradients are sparse."""
         self.surveys: list[LayerSurvey] = []
         self._model, self._limits, self._pool, self._before = model, limits, pool, before
-        self._pieces: list[Piece] = []
+        self._pieces: dict[range, Piece] = {}
         self._next, self._inputs = 0, Packed()
         """The first layer whose probe has not been started, and its inputs."""
         self._error: UnbrokenError | None = None
@@ -83,10 +83,20 @@ class LayerProbes:
 
     def results(self) -> Iterator[Probed]:
         """In the layers' order, up to the first error."""
-        for piece in self._pieces:
+        for piece in self._pieces.values():
             yield from self._pool.results(piece)
         if self._error:
             raise self._error
+
+    def bear_out(self, theirs: Sequence[Probed], found: Sequence[Probed]) -> bool:
+        """Whether the `results` so far, and one layer of each kind, have the hashes that another host has found."""
+        own, signatures = dict(enumerate(found)), [survey.signature for survey in self.surveys]
+        due = {signatures.index(signature) for signature in signatures} - own.keys()
+        for layers, piece in self._pieces.items():
+            if wanted := due.intersection(layers):
+                first = max(layers.start, len(found))
+                own.update(enumerate(self._pool.peek(piece, max(wanted) + 1 - first), first))
+        return due <= own.keys() and all(one.probe.digest == theirs[index].probe.digest for index, one in own.items())
 
     def _note(self, surveyed: _Surveyed) -> None:
         self.surveys.append(surveyed.survey)
@@ -101,7 +111,7 @@ class LayerProbes:
             memory = self._limits.memory if size is None else _PROBE_FACTOR * size + _PROCESS_BYTES
             process = self._limits.subprocess(partial(_name, layers.start), probe, Probed)
             # The last layer has the most checks, and is often the largest.
-            self._pieces.append(self._pool.add(process, memory, is_urgent=end == len(self._model.job.layers)))
+            self._pieces[layers] = self._pool.add(process, memory, is_urgent=end == len(self._model.job.layers))
             self._next = end
 
     # In the child processes.

@@ -2,7 +2,7 @@
 
 A verdict counts only if all is the same that the checks can depend on: the code and its libraries, the arguments, the
 kind of processor, the variables that the job names, and the files that it has looked at. This host's survey must
-then find the same layers and outputs too.
+then find the same layers and outputs too. Of hosts that start together, the slower ones thus leave off their checks.
 """
 
 import fcntl
@@ -15,7 +15,7 @@ import sys
 import time
 import traceback
 import zlib
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable
 from contextlib import AbstractContextManager, suppress
 from pathlib import Path
 from typing import Any
@@ -60,6 +60,8 @@ class CheckedLayers(msgspec.Struct, frozen=True):
     """A warning for each check that raised an error instead of giving a verdict."""
     outline: Outline | None = None
     """Where the job's `model` is cut. To find that takes longer than the survey."""
+    is_own: bool = True
+    """False if another host has made the checks."""
 
 
 class _Note(msgspec.Struct, frozen=True):
@@ -69,11 +71,11 @@ class _Note(msgspec.Struct, frozen=True):
 
 
 class PassedChecks:
-    def __init__(self, verdicts: Sequence[bytes]) -> None:
-        """`verdicts` are those of earlier hosts."""
+    def __init__(self, new_verdicts: Callable[[], list[bytes]]) -> None:
+        """`new_verdicts` gives those of other hosts that it has not given before."""
         self.verdict = b""
         """The one that this host has taken over or made. It begins with its key."""
-        self._verdicts, self._key, self._loaded = verdicts, "", set[bytes]()
+        self._new_verdicts, self._key, self._loaded = new_verdicts, "", set[bytes]()
         self._log = create_memory_file("unbroken-paths")
         fcntl.fcntl(self._log, fcntl.F_SETFL, os.O_APPEND)
         self._began, self._is_watching = time.time_ns(), True
@@ -90,12 +92,18 @@ class PassedChecks:
         """Call it once the job has been loaded."""
         self._loaded = self._paths() - set(map(os.fsencode, module_files().values()))
         self._key = _key(job, file, texts)
-        layers = self._matching()
         os.ftruncate(self._log, 0)  # The job has not looked at what this method has read.
+        return self.newly_offered()
+
+    def newly_offered(self) -> CheckedLayers | None:
+        """A verdict for this host that has come since the last call. It becomes `verdict`, until `remember`."""
+        self._is_watching = False
+        layers = self._matching(self._new_verdicts())
+        self._is_watching = True
         return layers
 
-    def _matching(self) -> CheckedLayers | None:
-        for verdict in (verdict for verdict in self._verdicts if verdict.startswith(self._key.encode())):
+    def _matching(self, verdicts: list[bytes]) -> CheckedLayers | None:
+        for verdict in (verdict for verdict in verdicts if verdict.startswith(self._key.encode())):
             with suppress(zlib.error, msgspec.DecodeError):
                 inflater = zlib.decompressobj()
                 note = msgspec.msgpack.decode(inflater.decompress(verdict[len(self._key) :], _LARGEST), type=_Note)

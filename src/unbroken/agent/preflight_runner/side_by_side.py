@@ -75,6 +75,15 @@ class SideBySide:
         if piece.error:
             raise piece.error
 
+    def peek(self, piece: Piece, count: int) -> list[Any]:
+        """Lets the piece go first, and returns its next `count` items, or fewer after an error. It keeps them."""
+        if piece in self._waiting:
+            self._waiting.remove(piece)
+            self._waiting.appendleft(piece)
+        while len(piece.items) < count and not piece.has_ended:
+            self._receive()
+        return list(piece.items)
+
     def abandon(self) -> None:
         """Ends all pieces but the one aside."""
         self._waiting.clear()
