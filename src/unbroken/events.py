@@ -302,7 +302,3 @@ def describe_undone(step: int) -> str:
 def describe_doubt(first: int, last: int) -> str:
     """The start of the message of a `Failed` event that has steps in doubt."""
     return f"A spot check failed, so steps {first} to {last} are in doubt: "
-
-
-def workers_of(event: LaidOut | Paused) -> int:
-    return len(event.workers) if isinstance(event, LaidOut) else event.have

@@ -21,8 +21,8 @@ def encode(record: object) -> bytes:
 
 
 def decode_or_none(data: bytes | None, kind: type[T]) -> T | None:
-    """For a message that its reader can do without."""
+    """For a message or a record that its reader can do without."""
     try:
         return msgspec.json.decode(data or b"", type=kind)
-    except ValueError:
+    except (msgspec.DecodeError, ValueError, RecursionError):
         return None

@@ -13,7 +13,6 @@ their notes of a run through their home.
 
 import os
 import socket
-from contextlib import suppress
 
 import msgspec
 from msgspec.structs import replace
@@ -96,11 +95,9 @@ class _Slot:
 
     def read_unverified(self) -> LastEntry | None:
         """The entry, whichever token has signed it. It may be forged, so it can only keep a host from launching."""
-        with suppress(msgspec.DecodeError, ValueError, RecursionError):
-            if stored := self._etcd.get(self.key):
-                entry = msgspec.json.decode(stored.value[SIGNATURE_BYTES:], type=LastEntry)
-                return replace(entry, provisional=False, displaced="")
-        return None
+        stored = self._etcd.get(self.key)
+        entry = strict_json.decode_or_none(stored.value[SIGNATURE_BYTES:], LastEntry) if stored else None
+        return replace(entry, provisional=False, displaced="") if entry else None
 
     def swap(self, revision: int, entry: LastEntry) -> bool:
         return self._etcd.swap(self.key, revision, self._keys.seal(_KIND, strict_json.encode(entry)))
@@ -212,9 +209,8 @@ class Memory:
         return digest(os.fsencode(f"{owner} {run}"))
 
     def _noted_at_any_path(self, run: str) -> LastEntry | None:
-        with suppress(msgspec.DecodeError):
-            return msgspec.json.decode(_NOTES_BY_RUN.get(self._name_by_run(run)), type=_Note).entry
-        return None
+        note = strict_json.decode_or_none(_NOTES_BY_RUN.get(self._name_by_run(run)), _Note)
+        return note.entry if note else None
 
     def _remembered(self, store: Store) -> tuple[LastEntry | None, str | None]:
         """The entry that the store must have, and the id of the run that it holds."""
@@ -242,8 +238,7 @@ class Memory:
 
     def _noted(self, run: str | None) -> LastEntry | None:
         """On the very same mount nothing is late, so a note counts there only against an accident in its cluster."""
-        with suppress(msgspec.DecodeError):
-            note = msgspec.json.decode(_NOTES.get(self._note_name), type=_Note)
+        if note := strict_json.decode_or_none(_NOTES.get(self._note_name), _Note):
             was_deleted = note.has_left and note.entry.run != run
             if note.mount != mount_of(self._directory) or (note.cluster == self._cluster and not was_deleted):
                 return note.entry

@@ -1,12 +1,10 @@
 """Reads what a cluster of 0.2 has left in etcd about a --dir. It counts until the first launch there."""
 
-from contextlib import suppress
 from typing import NamedTuple
-
-import msgspec
 
 from unbroken.comm.etcd import Etcd
 from unbroken.comm.sockets import Keys
+from unbroken.strict_json import decode_or_none
 
 
 class OlderEntry(NamedTuple):
@@ -24,7 +22,4 @@ class OlderEntry(NamedTuple):
 def read_older_entry(etcd: Etcd, keys: Keys) -> OlderEntry | None:
     """`keys` are those of the token and the --dir."""
     stored = etcd.get(f"/unbroken/directories/{keys.sign(b'directory').hex()[:32]}")
-    with suppress(msgspec.DecodeError):
-        if stored and (body := keys.unseal(b"registered", stored.value)):
-            return msgspec.json.decode(body, type=OlderEntry)
-    return None
+    return decode_or_none(keys.unseal(b"registered", stored.value), OlderEntry) if stored else None

@@ -2,7 +2,6 @@
 
 from collections import deque
 from collections.abc import Iterator
-from contextlib import suppress
 from itertools import pairwise
 
 import msgspec
@@ -15,6 +14,7 @@ from unbroken.checkpoint.store.base import PIECE_BYTES
 from unbroken.comm.messages import Shard
 from unbroken.errors import Damaged, Refused
 from unbroken.numerics.digests import digest, running_digest
+from unbroken.strict_json import decode_or_none
 
 RUN_RECORD, LARGEST_RECORD = "run.json", 64 << 20
 
@@ -123,6 +123,4 @@ def check_shard(store: Store, shard: Shard) -> None:
 
 def _read_run(store: Store) -> _Run | None:
     """None if the record is missing or damaged, which those who need all of it report."""
-    with suppress(msgspec.DecodeError, ValueError, RecursionError):
-        return msgspec.json.decode(store.get(RUN_RECORD, LARGEST_RECORD) or b"", type=_Run)
-    return None
+    return decode_or_none(store.get(RUN_RECORD, LARGEST_RECORD), _Run)

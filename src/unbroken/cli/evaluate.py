@@ -3,13 +3,12 @@
 import time
 from argparse import Namespace
 from functools import partial
-from pathlib import Path
 
 from msgspec.structs import replace
 
 from unbroken.cli import flags
 from unbroken.cli.display import display
-from unbroken.cli.inspection import in_own_arithmetic
+from unbroken.cli.inspection import job_of_run
 from unbroken.cli.parser import AddCommand, local_path
 from unbroken.cli.train import checkpoint_of_a_run
 from unbroken.cli.watched import watched
@@ -27,14 +26,7 @@ def register(add_command: AddCommand) -> None:
 
 
 def _evaluate(args: Namespace) -> int:
-    return watched(partial(_show_evaluation, args, in_own_arithmetic(partial(_job_file, args))))
-
-
-def _job_file(args: Namespace) -> JobFile:
-    from unbroken.observe.history import open_run
-
-    arithmetic = open_run(args.checkpoint.directory)[1].job.arithmetic
-    return JobFile(str(Path(args.job).absolute()), tuple(args.set), arithmetic)
+    return watched(partial(_show_evaluation, args, job_of_run(args, args.checkpoint.directory)))
 
 
 def _show_evaluation(args: Namespace, file: JobFile) -> int:

@@ -179,7 +179,7 @@ def _export_dcp(args: Namespace) -> int:
     if args.huggingface is not None or args.dtype != "same":
         raise Refused("--dcp writes the state as it was trained, so it takes neither --huggingface nor --dtype.")
     directory, out = flags.directory(args), args.out if "://" in args.out else str(Path(args.out).absolute())
-    file = in_own_arithmetic(partial(_replayed_job, args, directory))
+    file = job_of_run(args, directory)
 
     def write() -> int:
         from unbroken.observe.export_dcp import export_dcp
@@ -191,18 +191,18 @@ def _export_dcp(args: Namespace) -> int:
     return watched(write)
 
 
-def in_own_arithmetic(find_job: Callable[[], JobFile]) -> JobFile:
+def job_of_run(args: Namespace, directory: str) -> JobFile:
     """Starts this command again, in the environment that the job's arithmetic needs. Only then does it return."""
     if not (encoded := os.environ.pop(_REPLAYED_JOB, "")):
         # Always in a new process: S3's client has started threads in this one, and they do not survive a fork.
-        found = find_job()
+        found = _replayed_job(args, directory)
         flags.execute_again(environment(found.arithmetic) | {_REPLAYED_JOB: json.dumps(msgspec.to_builtins(found))})
     return msgspec.convert(json.loads(encoded), JobFile)
 
 
 def _replay(args: Namespace) -> int:
     directory = flags.directory(args)
-    file = in_own_arithmetic(partial(_replayed_job, args, directory))
+    file = job_of_run(args, directory)
 
     def compare() -> int:
         from unbroken.observe.replay import replay

@@ -16,7 +16,7 @@ class Round:
         self.command: m.Quiesce | m.Assign | m.Work = m.Quiesce(
             m.SequenceNumber(generation + 1, 0), m.RecentHistory(), (), ()
         )
-        self.phase, self.started_at = Phase.QUIESCING, 0.0
+        self.phase = Phase.QUIESCING
         self.members: set[str] = set()
         self.unanswered: set[str] = set()
         self.unapplied: set[str] = set()
@@ -71,7 +71,6 @@ class Round:
             assert command.seq == self.next_seq(), "a worker obeys only the next command of its generation"
             assert not (self.unanswered or self.unapplied), "only a quiesce may interrupt a round"
         self.enter(phase)
-        self.started_at = self._membership.now
         self.accepts_newcomers &= isinstance(command, m.Quiesce)
         self.command, self.unanswered, self.confirming = command, set(self.members), set()
         self.assigned = command.layout if isinstance(command, m.Assign) else self.assigned

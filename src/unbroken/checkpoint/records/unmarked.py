@@ -158,5 +158,5 @@ def refuse_if_noted(notes: Notes, store: Store) -> None:
 
 def _read(notes: Notes) -> Iterator[tuple[str, Unmarked]]:
     for name, data in notes.read().items():
-        with suppress(msgspec.DecodeError, ValueError, RecursionError):
-            yield name, msgspec.json.decode(data, type=Unmarked)
+        if unmarked := strict_json.decode_or_none(data, Unmarked):
+            yield name, unmarked

@@ -31,7 +31,7 @@ from unbroken.checkpoint.store.refusals import Refusals
 from unbroken.errors import Refused
 
 if TYPE_CHECKING:
-    from obstore import GetOptions, ObjectMeta, PutMode
+    from obstore import GetOptions, GetResult, ObjectMeta, PutMode
     from obstore.store import ClientConfig
 
 _SILENCE_SECONDS = 10
@@ -80,13 +80,8 @@ class S3Store:
 
     def get(self, path: str, limit: int | None = None) -> bytes | None:
         with self._request("read", path):
-            try:
-                found = self._client().get(path)
-            except FileNotFoundError as error:
-                # A missing bucket, or a proxy with nothing behind it, also answers 404.
-                if _code(error) == "NoSuchKey":
-                    return None
-                raise
+            if (found := self._find(path)) is None:
+                return None
             check_size(path, self._location, found.meta["size"], limit)
             return bytes(found.bytes())
 
@@ -175,14 +170,7 @@ class S3Store:
         """The client drops the slash at the end of a marker's key, so no object has the path that it lists."""
         key = empty["path"], empty["last_modified"]
         if key not in self._is_marker:
-            try:
-                self._client().get(empty["path"])
-            except FileNotFoundError as error:
-                if _code(error) != "NoSuchKey":
-                    raise
-                self._is_marker[key] = True
-            else:
-                self._is_marker[key] = False
+            self._is_marker[key] = self._find(empty["path"]) is None
         return self._is_marker[key]
 
     def delete(self, path: str) -> None:
@@ -192,6 +180,15 @@ class S3Store:
             except FileNotFoundError as error:
                 if _code(error) != "NoSuchKey":
                     raise
+
+    def _find(self, path: str, options: "GetOptions | None" = None) -> "GetResult | None":
+        """None if there is no such object. A missing bucket, or a proxy with nothing behind it, also answers 404."""
+        try:
+            return self._client().get(path, options=options)
+        except FileNotFoundError as error:
+            if _code(error) == "NoSuchKey":
+                return None
+            raise
 
     def _client(self, silences: int = 1, retries: int = 2) -> obstore.store.S3Store:
         """A client that waits so many `silences`. Made lazily, since obstore's threads do not survive a fork."""
@@ -269,13 +266,10 @@ class S3Store:
         if tag:
             options["if_none_match"] = tag
         try:
-            found = self._client().get(path, options=options)
+            if (found := self._find(path, options)) is None:
+                return None
         except NotModifiedError:
             return start
-        except FileNotFoundError as error:
-            if _code(error) == "NoSuchKey":
-                return None
-            raise
         tag, start = found.meta["e_tag"], bytes(found.bytes())
         self._last_start = tag, start
         return start

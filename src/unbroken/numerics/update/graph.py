@@ -50,7 +50,7 @@ class Graph:
 
         `prefix` begins the names of the record's tensors.
         """
-        self._reach, self._weights, self._prefix = reach, weights, prefix
+        self._prefix = prefix
         self.saved = {key: thing for key, thing in reach.things.items() if key in made and _is_data(thing)}
         """By `id`. The other objects are code, or are shared, and must never change."""
         self._known = Known(reach, weights)
