@@ -202,6 +202,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [readers.md](readers.md) | What misled two independent readers, and why the source did not shrink. |
 | [coordinator-structure.md](coordinator-structure.md) | The coordinator as separate state machines, with one liveness state for each worker. |
 | [tidying.md](tidying.md) | An earlier reading of all the code as a newcomer would read it, and the bugs that it found. |
+| [what-could-go.md](what-could-go.md) | Hardly a line can go for free. What each larger deletion would save and cost. |
 | [manual.md](manual.md) | The manual has the usual case and one table a page. [details/](details/) has the passages that were cut. |
 | [reading-the-manual.md](reading-the-manual.md) | An independent reader, a model, trained its own job from the manual alone, and noted where it got lost. |
 
@@ -223,7 +224,7 @@ The targets of 0.4, each with its figure, its bottleneck and what to try next:
 | The user's own module, and a live run | `Job(model=...)` has the speed of a cut by hand, within the noise of 2%, and starts 5 s later for 16 blocks ([whole-modules.md](whole-modules.md)). `save`, `stop`, `drain`, `evaluate` and several held-out sets work, on up to 12 hosts, and so do [distributed checkpoints](distributed-checkpoints.md). | The first host, and `plan`, run the whole module three times in one process. `CausalLM` has its own trial and its own answers for other layers. | Compare the layers side by side. Give `CausalLM` the log at the next revision of the arithmetic. |
 | A resume with another future | Not built for `lr_scheduler`, a `Mixture`'s weights or the evaluation. | A checkpoint holds the rate of the next step too, and the table of rates ends at the last. Stored pins of the code include all three. | Accept a stock scheduler whose settings agree up to the step after the last one trained. Pin a form of the code without these fields beside today's. |
 | Steady tests | The gate, declared times and `make quick` exist ([steady-tests.md](steady-tests.md)). The three passes in a row, one beside 16 busy processes, have not run. | The failure detector keeps the real clock. | Run `make record` on an idle machine. |
-| src/ below 74,000 lines | 82,400. | The features added far more than they replaced. `cutting/` alone has 2,500 lines. | Delete the watchers or the ties' special cases, have one mechanism for counts, and put `CausalLM` wholly on `cutting/`. Rerouting, lent sums and reading ahead have shown no gain in a whole run: measure them again, and delete what does not pay. |
+| src/ below 74,000 lines | 82,700. | The features added far more than they replaced, and hardly a line is dead or repeated. | Decide on [the deletions that cost a feature or a promise](what-could-go.md), and put `CausalLM` wholly on `cutting/`. Rerouting, lent sums and reading ahead have shown no gain in a whole run: measure them again, and delete what does not pay. |
 
 Not yet shown for the new rules on ledgers, forks, pins and names:
 
