@@ -39,7 +39,6 @@ T = TypeVar("T")
 _FORK_TIMEOUT = 10.0  # Seconds. A warmed-up fork server that takes longer is assumed frozen, and replaced.
 _EXPLAIN_SECONDS, _LONGEST_SILENCE = 30.0, 300.0  # When `run` first says what it waits for, and how often at least.
 _POLL_SECONDS = 0.01
-_SLOW_LOAD_SECONDS = 0.5  # A job that takes this long to load is loaded early.
 EARLY_IMPORTS = "UNBROKEN_EARLY_IMPORTS"
 """A variable with the `JobFile` for early_imports.py. Only a client's first server gets it."""
 _NO_MALLOC_CACHES = "glibc.malloc.tcache_count=0:glibc.malloc.mxfast=0"
@@ -53,7 +52,7 @@ class PreflightRole(msgspec.Struct, frozen=True, tag="ub-preflight"):
     """Profiles and checks the job, and answers with an `Answer[PreflightResult]`."""
 
     settings: Settings
-    only_plans: bool = False  # If not, the process tells the agent how long the job took to load.
+    only_plans: bool = False  # If not, the process tells the agent if the job was slow to load.
     saved_step: int = 0  # The rates are hashed at least as far as this.
     flops: float | None = None  # With `only_plans`, the layers' times are for a worker that sustains so many.
 
@@ -314,7 +313,7 @@ class ForkClient:
 
     def _load_early(self, settings: Settings, seconds: float) -> None:
         """Call it once the job has been loaded in `seconds`, so that only one process has had to fill its caches."""
-        if seconds > _SLOW_LOAD_SECONDS and settings.workers and not self._early:
+        if settings.workers and not self._early:
             tags = [str(role.__struct_config__.tag) for role in (DataCheckRole, *[WorkerRole] * settings.workers)]
             self._early += [(tag, self.start(EarlyRole(settings.job, tag))) for tag in tags]
             self._early_due = time.monotonic() + 2 * len(tags) * seconds  # They may all share one core.

@@ -87,8 +87,9 @@ def indirect_hashes(name: str, holder: object) -> dict[str, str]:
     return {name: _IndirectText(holder, is_deeper=False).hash(), name + DEEPER: _IndirectText(holder).hash()}
 
 
-def settings_hashes(name: str, holder: object) -> dict[str, str]:
-    return {name: Holdings(holder, is_deeper=False).settings, name + DEEPER: Holdings(holder).settings}
+def settings_hashes(name: str, holder: object, held: "Holdings | None" = None) -> dict[str, str]:
+    """`held` is `Holdings(holder)`, if the caller has that."""
+    return {name: Holdings(holder, is_deeper=False).settings, name + DEEPER: (held or Holdings(holder)).settings}
 
 
 def describe_layer(layer: nn.Module, with_patches: bool = True) -> dict[str, str]:
@@ -352,7 +353,9 @@ def _patches(kind: type) -> list[object]:
     members, forward = list(vars(kind).values()), inspect.unwrap(vars(kind).get("forward", len))
     if isinstance(forward, FunctionType):
         members += [forward.__globals__.get(name) for name in sorted(names_in(forward.__code__).globals)]
-    return [member for member in members if isinstance(member, FunctionType) and is_the_job_s(member)]
+    functions = [member for member in members if type(member) is FunctionType]
+    one_of_each_module = {function.__globals__.get("__name__"): function for function in functions}.values()
+    return list(filter(is_the_job_s, functions)) if any(map(is_the_job_s, one_of_each_module)) else []
 
 
 def _rounded(constant: Any) -> str:

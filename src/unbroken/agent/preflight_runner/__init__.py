@@ -3,6 +3,7 @@
 runner             `preflight` profiles a job; `open_profiled` loads it in a worker and checks that it is unchanged
 layer_checks       makes all checks of the layers, unless passed_checks has an earlier host's verdict
 layer_probes       surveys the layers in order, and probes them side by side
+lanes              lets several processes take turns in that survey
 plain_loop_check   compares the layers run in isolation with a plain PyTorch loop
 host_hashes        hashes the kernels' results and samples of the data set
 estimate           profiles a large model for `unbroken plan`, with few checks

@@ -11,7 +11,8 @@ import psutil
 
 from unbroken.agent.preflight_runner.confinement import confine
 from unbroken.agent.preflight_runner.footprint import reserved_bytes
-from unbroken.agent.preflight_runner.layer_probes import LayerProbes, Probed, unpack
+from unbroken.agent.preflight_runner.lanes import unpack
+from unbroken.agent.preflight_runner.layer_probes import LayerProbes, Probed, Purpose
 from unbroken.agent.preflight_runner.passed_checks import CheckedLayers
 from unbroken.agent.preflight_runner.plain_loop_check import PlainLoopCheck
 from unbroken.agent.preflight_runner.side_by_side import Piece, SideBySide
@@ -97,10 +98,11 @@ def check_layers(
     warnings += [_try_counters(job, index, probed, limits) for index, probed in enumerate(found) if probed.probe.counts]
     if held:
         warnings += pool.results(held_out_check)
-    compare_with_surveys(probes, layers.surveys)
+    for surveys in (layers.surveys, layers.surveys_in_order()):
+        compare_with_surveys(probes, surveys)
     found = [msgspec.structs.replace(probed, inputs=[]) for probed in found]
-    survey, seconds = survey_digest(layers.surveys), typical_seconds(layers.surveys)
-    uses, late = allowed_uses(probes, plain), late_texts(layers.surveys)
+    survey, seconds = survey_digest(surveys), typical_seconds(surveys)
+    uses, late = allowed_uses(probes, plain), late_texts(surveys)
     return CheckedLayers(found, survey, plan, uses, log.close(), seconds, late, tuple(filter(None, warnings)))
 
 
@@ -112,7 +114,7 @@ def confirmed(job: Job, limits: Limits, pool: SideBySide, checked: CheckedLayers
     job = with_plan(job, plan if plan.changes_settings else OptimizerPlan(own_names=plan.own_names))
     probes = [probed.probe for probed in checked.found]
     layers = LayerProbes(empty_model(job, log.announce), replace(limits, log=log), pool, probes)
-    is_same = layers.start(with_probes=False) and _has_survey(checked, layers)
+    is_same = layers.start(Purpose.CONFIRM) and _has_survey(checked, layers)
     taken = _taken_over(checked, layers, log)
     return taken if is_same else None
 

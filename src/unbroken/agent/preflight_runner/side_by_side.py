@@ -8,7 +8,7 @@ import os
 import sys
 import time
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
 from multiprocessing.connection import wait
@@ -60,6 +60,16 @@ class SideBySide:
         self._aside = Piece(process, 0)
         return self._aside
 
+    def add_at_once(self, process: Subprocess, memory: int) -> Piece:
+        """For pieces that wait for each other. Ask `room_for` first."""
+        process.start()
+        self._running.append(piece := Piece(process, memory))
+        return piece
+
+    def room_for(self, memory: int) -> int:
+        """How many pieces of this size could run, if there were no others."""
+        return min(self._processes, self._memory // memory)
+
     def has_room_for_two(self, memory: int) -> bool:
         return self._processes > 1 and 2 * memory <= self._memory
 
@@ -87,7 +97,11 @@ class SideBySide:
     def abandon(self) -> None:
         """Ends all pieces but the one aside."""
         self._waiting.clear()
-        for piece in [piece for piece in self._running if piece is not self._aside]:
+        self.drop([piece for piece in self._running if piece is not self._aside])
+
+    def drop(self, pieces: Collection[Piece]) -> None:
+        """Ends those of them that are running."""
+        for piece in [piece for piece in self._running if piece in pieces]:
             piece.process.end()
             self._running.remove(piece)
 

@@ -3,7 +3,7 @@
 import statistics
 import sys
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import msgspec
 
@@ -96,18 +96,27 @@ def late_texts(surveys: Sequence[LayerSurvey]) -> LateTexts:
     return merged
 
 
-def survey_layer(model: Model, index: int, inputs: Activations, earlier: list[str]) -> tuple[LayerSurvey, Activations]:
-    """Takes an empty model, and the signatures of the `earlier` layers. Also returns the layer's outputs."""
+def survey_layer(
+    model: Model,
+    index: int,
+    take: Callable[[], tuple[Activations, list[str]]],
+    give: Callable[[Activations, list[str]], None],
+) -> LayerSurvey:
+    """Takes an empty model. As late as it can, it will `take` its inputs and the signatures of the earlier layers.
+
+    As early as it can, it will `give` the same for the next layer.
+    """
     model.is_planning = not plan_of(model.job).whole_model
     modules = set(sys.modules)
     with noting_reads() as read, noting_builder_inputs(model, index) as of_builder:
         build_layer(model, index)
-    signature, states = layer_signature(model, index, inputs[0]), model.layer_states.values()
-    definition = define(model, index)
+    states, definition = model.layer_states.values(), define(model, index)
     weights = [tensor for state in states for tensor in state.weights().values()]
     settings = describe_optimizer(list(states)), rate_at(model, 0) if index == 0 else None
     initial = digest(repr((model.device.hash_tensors(weights), settings)).encode())
     with noting_pass_inputs(model, index) as passes:
+        inputs, earlier = take()
+        signature = layer_signature(model, index, inputs[0])
         began, asked = time.process_time(), times_asked()
         first, losses, activation_bytes = forward_first_micro_batch(model, index, inputs[0])
         forward_seconds = time.process_time() - began
@@ -118,6 +127,7 @@ def survey_layer(model: Model, index: int, inputs: Activations, earlier: list[st
         second = inputs[1]
     else:
         second = forward_second_micro_batch(model, index, inputs[1])[0]
+    give((first, second), [*earlier, signature])
     classes = {base for module in model.layers[index].modules() for base in type(module).__mro__}
     used = (sys.modules.keys() - modules) | {one.__module__ for one in classes if not is_own_module(one.__module__)}
     if times_asked() > asked and signature not in earlier:
@@ -126,7 +136,7 @@ def survey_layer(model: Model, index: int, inputs: Activations, earlier: list[st
                 model, index, lambda step: trial_forward(model, index, copies(inputs[0]), step, (1, 0))()
             )
         )
-    survey = LayerSurvey(
+    return LayerSurvey(
         signature=signature,
         definition=definition,
         initial=initial,
@@ -140,4 +150,3 @@ def survey_layer(model: Model, index: int, inputs: Activations, earlier: list[st
         late=collect_late(model.job, used, read, passes),
         passes_a_log=isinstance(model.layers[index], Piece) and has_log(second),
     )
-    return survey, (first, second)

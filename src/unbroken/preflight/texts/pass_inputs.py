@@ -68,7 +68,7 @@ def noting_pass_inputs(model: Model, index: int) -> Iterator[PassInputs]:
     for name, holder in holders.items():
         held = Holdings(holder)
         words |= held.words
-        found.settings.update(settings_hashes(name, holder))
+        found.settings.update(settings_hashes(name, holder, held))
         if held.reads_variables:
             found.variables.update(dict.fromkeys(held.words & os.environ.keys(), True))
             found.only_logged.update(dict.fromkeys(held.words, False))
