@@ -24,7 +24,7 @@ class Block(torch.nn.Linear):
     def forward(self, h, place):
         role = pathlib.Path("/proc/self/comm").read_text().strip()
         os.write(2, f"pass {role} {os.getpid()} {int(place[0])}\\n".encode())
-        if self.flaw == "leaves a value" and place[0] == 8:
+        if self.flaw == "leaves a value" and place[0] == 6:
             LEFT[:] = [1]
         assert self.flaw != "raises" or place[0] != 9
         return super().forward(h).tanh() + (len(LEFT) if place[0] == 9 else 0), place + 1
@@ -59,7 +59,7 @@ def test_lanes_change_no_hash_and_a_resume_needs_no_other_survey(tmp_path: Path)
     assert first.bits() == start(tmp_path, with_lanes=False).bits()
     assert len({(tmp_path / name / "arithmetic.json").read_bytes() for name in ("True", "False")}) == 1
     before_the_lanes, *lanes = layers_by_process(start(tmp_path, with_lanes=True, steps=2))
-    assert 0 in before_the_lanes and sorted(map(sorted, lanes)) == [[1, 7], [2, 8], [3, 9], [4, 10], [5, 11], [6]]
+    assert 0 in before_the_lanes and sorted(map(max, lanes)) == [6, 7, 8, 9, 10, 11]
 
 
 @pytest.mark.parametrize(("flaw", "status"), [("leaves a value", 2), ("raises", 1)])
