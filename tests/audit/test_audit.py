@@ -232,6 +232,7 @@ BUILT_HISTORY: dict[str, list[tuple[str, Tamper]]] = {
         ("crash", emit("restored", 21, step=36)),
         ("calm", emit("restored", 39, step=76)),
         ("lost_witness", drop("warning")),
+        ("lost_witness", each_worker(lambda worker: [worker] * (worker["host"] != "h9"))),  # It had only one witness.
         ("lost_witness", drop("update", 19.9, 20.1)),  # The holders were lost between two updates.
         (
             "crash",

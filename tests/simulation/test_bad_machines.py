@@ -168,3 +168,14 @@ def test_a_worker_that_was_outvoted_a_step_earlier_does_not_turn_a_tie_of_machin
     faults = [claim(worker, generation, 18) for worker in workers[:2] for generation in (1, 3)]
     faults += [claim(workers[2], 2, 17), claim("", 0, 17, m.CLEARED)]
     assert Ties(Mock(claims=lambda: {fault: fault.claim for fault in faults}), workers).point_to_machines()
+
+
+def test_a_machine_that_two_former_sides_keep_outvoting_is_left_out() -> None:
+    result = simulate(47000000199)
+    assert not result.check and not result.paths["a pause needed another host"]
+
+
+def test_a_sound_host_ends_a_pause_after_thirty_ties(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("unbroken.coordinator.ties._Dispute.outvoted", lambda *_: set())
+    result = simulate(47000000199)
+    assert not result.check and result.paths["a pause needed another host"] == 1

@@ -7,6 +7,7 @@ from tests.simulation.scenario import HostKind
 from tests.simulation.script import JITTERS, Script, scenario
 from tests.simulation.world import DEADLINE, Violation
 from unbroken import events
+from unbroken.checkpoint import catalog
 from unbroken.comm import messages as m
 from unbroken.comm.settings import Cadence
 from unbroken.coordinator.disputes import Referee
@@ -90,19 +91,16 @@ def test_a_copy_with_a_flipped_bit_is_not_trained_on(seed: int) -> None:
     [((1, 1, 1), 1, False), ((6,), 2, False), ((2, 2), 1, True), ((5,), 2, True)],
     ids=str,
 )
-def test_all_stages_copy_their_state_only_if_one_has_fewer_than_three_parties(
+def test_each_layer_state_is_copied_only_once_unless_a_stage_has_two_parties(
     hosts: tuple[int, ...], stages: int, copies: bool
 ) -> None:
     script = _deciding_step_5(hosts, stages, 0)
-    assert {worker.trainer.earlier_state.copy is not None for worker in script.run.workers.values()} == {copies}
+    held = [worker.trainer.earlier_state.copy for worker in script.run.workers.values()]
+    assert {copy.places.keys() == copy.state.digests.keys() for copy in held} == {copies}
+    assert copies or sorted(name for copy in held for name in copy.places) == sorted(script.run.profile.layer_states())
 
 
-_OPEN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/first-stall-of-all-holders-saves-nothing.md"
-)
-
-
-@pytest.mark.parametrize("reason", ["the job's code", "a slow update", pytest.param("no warning sign", marks=_OPEN)])
+@pytest.mark.parametrize("reason", ["the job's code", "a slow update", "no warning sign"])
 def test_three_parties_save_the_step_before_an_update_that_hangs_on_all(
     reason: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -118,6 +116,32 @@ def test_three_parties_save_the_step_before_an_update_that_hangs_on_all(
     for worker in workers:
         worker.leave()
     script.until_event(events.Saved, step=4)
+
+
+@pytest.mark.parametrize("coordinator", ["lives", "dies"])
+@pytest.mark.parametrize(
+    ("hosts", "stages", "spared"), [(3, 1, 1), (6, 2, 0), (6, 2, 1), (6, 2, 4), (20, 1, 0), (20, 1, 1)], ids=str
+)
+@pytest.mark.parametrize("in_files", [False, True], ids=["in memory", "in files"])
+def test_the_shares_make_up_the_step_before_an_update_that_stalls_on_most_holders(
+    hosts: int, stages: int, spared: int, coordinator: str, in_files: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    if in_files:
+        monkeypatch.setattr("unbroken.worker.earlier_state._SMALL_BYTES", 0)
+        monkeypatch.setattr("unbroken.worker.earlier_state._PIECE_BYTES", 8)
+    script = _deciding_step_5((0, *[1] * hosts), stages, 0)
+    script.declare("leave", "partition")
+    workers = [worker for group in script.dp_groups() for worker in group]
+    for worker in workers[spared:]:
+        worker.trainer.after_update = lambda: script.run.world.sleep(3600)
+    script.until(lambda: all(worker._access.is_updating for worker in workers[spared:]))
+    if coordinator == "dies":
+        script.cut(["etcd"], [host.name for host in script.run.hosts])
+        script.leader.kill()
+    for worker in workers:
+        worker.leave()
+    script.wait(2 * DEADLINE)
+    assert catalog.saved_steps(script.run.storage.files) == [4]
 
 
 @pytest.mark.parametrize("seed", JITTERS)

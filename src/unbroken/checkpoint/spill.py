@@ -39,7 +39,7 @@ class Spiller:
     def try_to_spill(self, parts: Iterable[Any], into: IO[bytes] | None = None) -> IO[bytes] | None:
         """None if the disk is full or hangs. Another thread takes the `parts`, which may raise `OSError` to give up.
 
-        They overwrite the file `into`, or else go to a new one.
+        They go to the file `into` from its present position on, or else to a new one.
         """
         if self._hung and self._hung.is_alive():
             return None
@@ -128,7 +128,6 @@ def _write_and_report(
 
 def _write(parts: Iterable[Any], after_piece: Callable[[], None], into: IO[bytes] | None = None) -> IO[bytes]:
     file = into or tempfile.TemporaryFile(buffering=0)  # noqa: SIM115
-    file.seek(0)
     for piece in (piece for part in parts for piece in in_pieces(memoryview(part))):
         if file.write(piece) != len(piece):
             raise OSError("The disk is full.")

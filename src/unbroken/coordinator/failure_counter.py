@@ -39,6 +39,9 @@ class FailureCounter:
         """By slot, the crash or hang from which its worker will not come back."""
         self._group_failures: dict[tuple[int, frozenset[str]], set[int]] = {}
         self.groups_given_up = False
+        self._tried_machines: set[str] = set()
+        self._tried_since = 0
+        """After `_ANY_HOST` ties: the machines that have got further attempts, and the last tie before the newest."""
 
     def exhausted(self, error: m.Fault) -> bool:
         """Whether the job has failed, now that this call has raised."""
@@ -104,7 +107,14 @@ class FailureCounter:
         for fault in self._blame.claims():
             if fault.generation in unsettled and m.host_of(fault.worker) in hosts:
                 machines.setdefault(fault.generation, set()).add(m.machine_of(fault.worker))
-        return sum(len(sides) > 1 for sides in machines.values()) >= limit or len(machines) >= _ANY_HOST
+        if sum(len(sides) > 1 for sides in machines.values()) >= limit:
+            return True
+        if len(machines) < _ANY_HOST:
+            return False
+        if newcomers := set(map(m.machine_of, live)) - self._tried_machines:
+            self._tried_machines |= newcomers
+            self._tried_since = max(machines)
+        return sum(generation > self._tried_since for generation in machines) >= _TIES_PER_MACHINE
 
     def ties_are_endless(self) -> bool:
         """So they are for a job that gives each machine its own update."""

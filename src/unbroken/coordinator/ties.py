@@ -38,7 +38,7 @@ class Risk(NamedTuple):
     deadlocked: Set[str]
     """They would only repeat a dispute that keeps coming back."""
     on_trial: Set[str]
-    """They are alone, so the step may have to be computed again."""
+    """They are alone or keep being outvoted, so the step may have to be computed again."""
     repeating: Set[str]
     """The sides among the deadlocked. Without a third host, a side's neighbours may still confirm the other side."""
 
@@ -125,6 +125,19 @@ class _Dispute:
         """The sides that have been wrong in several attempts."""
         wrong = Counter(m.slot_of(fault.worker) for fault in self.claims if fault.status == m.OPEN)
         return {slot for slot, count in wrong.items() if count > 2}
+
+    def outvoted(self, holders: Collection[str]) -> set[str]:
+        """The `holders` that have been the only sides in the last two attempts, while two other parties agreed.
+
+        If those two are sides from an earlier attempt, their word counts only in an attempt in which nobody differs.
+        """
+        by_attempt: dict[int, set[str]] = defaultdict(set)
+        for fault in self.claims:
+            by_attempt[fault.generation].add(m.slot_of(fault.worker))
+        *earlier, latest = (slots for _, slots in sorted(by_attempt.items()))
+        others = [worker for worker in holders if m.slot_of(worker) not in latest]
+        is_clear = earlier[-1:] == [latest] and len(self.parties(others)) > 1
+        return set(holders).difference(others) if is_clear else set()
 
     def clears_the_job(self) -> bool:
         """Whether some value has come in two attempts, or has been confirmed. No code of the job's computes a sum."""
@@ -337,6 +350,7 @@ class Ties:
             if len(parties) == 1:
                 on_trial.update(holders)
                 unchecked.update(holders if dispute.only_repeat(holders) else ())
+            on_trial |= dispute.outvoted(holders)
             if not doubted.isdisjoint(dispute.heard):
                 deadlocked.update(holders)
                 repeating.update(worker for worker in holders if m.slot_of(worker) in dispute.sides)

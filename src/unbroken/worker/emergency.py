@@ -6,7 +6,7 @@ and is not leaving joins in as soon as another has begun. It needs no layout, no
 The replicas of a stage each write their share first, and later whatever is still missing. Shards are copied a few
 at a time from the live state, so the training thread may be in a long pass or builder meanwhile.
 
-A worker that is in an update writes its copy of the step before instead (earlier_state.py), and so does one whose
+A worker that is in an update writes what it has copied of the step before (earlier_state.py), and so does one whose
 update stays in dispute. Those who have done all that they can for their live state then join in with theirs.
 """
 
@@ -63,7 +63,8 @@ class _Effort:
     """When it may write, or write again."""
     copy: Copy | None = None
     """What it writes in place of the live `state`."""
-    shards: frozenset[m.ShardId] = frozenset()
+    shards: frozenset[m.ShardId] | None = None
+    """None until they have been cut."""
     contributors: frozenset[str] = frozenset()
     disputed_at: float = math.inf
     """Since when the replicas differ about the state, or it lacks a second witness."""
@@ -197,7 +198,9 @@ class EmergencyWriter:
             return self._confirm(checkpoints, own.state)
         if not has_work:
             self._repeat_lost_reports(own.state)
-        if self._is_in_a_long_update or not has_work:
+        # If all its replicas have stalled, they wait for this worker's share of the step before.
+        is_alone = effort.contributors.intersection(_writers_in_turn(held, None)) == {own.worker}
+        if self._is_in_a_long_update or is_alone or not has_work:
             has_work |= self._fall_back(checkpoints, held, ledger, began - effort.disputed_at)
         effort.done_at = math.inf if has_work else min(effort.done_at, self._system.monotonic())
         effort.idle_seconds = began - effort.done_at
@@ -212,8 +215,11 @@ class EmergencyWriter:
             return False
         is_due = self._is_in_a_long_update or disputed_seconds > min(_DISPUTE * self._timeout, self._deadline)
         found = checkpoints.contributions(ledger, copy.state.step)
-        if not is_due and all(one.testimony.decision for one in found):  # Those are only behind, and will catch up.
+        has_begun = not all(one.testimony.decision for one in found)  # The others are only behind, and will catch up.
+        if not (is_due or has_begun):
             return disputed_seconds > -math.inf
+        if has_begun and not copy.places:  # With an empty share, a worker can only tell the others to begin.
+            return False
         effort = self._earlier_effort = self._effort_for(held, self._earlier_effort, copy)
         testimony = m.Testimony(held.testimony.worker, copy.state, None, {}, is_vetted=False)  # The step was reported.
         return self._take_part(checkpoints, replace(held, testimony=testimony), effort, ledger, found)
@@ -248,7 +254,7 @@ class EmergencyWriter:
         own = held.testimony
         if last and last.state == own.state and last.copy is copy:
             return last
-        turn = _replicas_in_turn(held).index(own.worker) // _WRITERS
+        turn = _writers_in_turn(held, copy).index(own.worker) // _WRITERS
         return _Effort(own.state, self._system.monotonic() + turn * _RESERVES * self._timeout, copy)
 
     def _confirm(self, checkpoints: EmergencyCheckpoints, state: m.StateHashes) -> None:
@@ -282,10 +288,10 @@ class EmergencyWriter:
         own, began = held.testimony, self._system.monotonic()
         has_testified, digests = any(one.testimony == own for one in found), own.state.digests
         stored = emergency.shards_with(digests, found).keys()
-        if has_testified and effort.shards and effort.shards <= stored:
+        if has_testified and effort.shards is not None and effort.shards <= stored:
             return False
         self._progress, effort.idle_seconds = None, 0.0
-        if began < effort.write_at or not (by_name := self._cut(effort)):
+        if began < effort.write_at or (by_name := self._cut(effort)) is None:
             return True
         changed = {name for name, shards in by_name.items() if hash_of(shards) != digests[name].state}
         if changed and effort.copy:
@@ -294,7 +300,7 @@ class EmergencyWriter:
             self.obstacle = f"A pass that has changed the state of {describe_state(min(changed))} has not ended."
             self._access.end_the_task()  # Or the next pass would change it again at once.
 
-        files, replicas = as_files(by_name), _replicas_in_turn(held)
+        files, replicas = as_files(by_name), _writers_in_turn(held, effort.copy)
         effort.shards = frozenset(shard.id for file in files for shard in file)
 
         def is_due(file: File) -> bool:
@@ -316,8 +322,8 @@ class EmergencyWriter:
             effort.write_at = now + (now - began) / 2 + _PEERS * self._timeout
         return has_more
 
-    def _cut(self, effort: _Effort) -> dict[str, list[HeldShard]]:
-        """By layer state. Empty if an update is changing the live state, or has changed it."""
+    def _cut(self, effort: _Effort) -> dict[str, list[HeldShard]] | None:
+        """By layer state. None if an update is changing the live state, or has changed it."""
         if effort.copy:
             return cut_copy(effort.copy, dict(self._trainer.replica.model.layer_states), self._spiller)
         with self._access.reading() as is_readable:
@@ -325,7 +331,7 @@ class EmergencyWriter:
                 self.obstacle = "The optimizer's update, or the job's `after_update`, has not ended."
             layer_states = dict(self._trainer.replica.model.layer_states)
             names = sorted(effort.state.digests) if is_readable and self._still_holds(effort.state) else ()
-            return {name: cut_state(name, layer_states[name].state(), self._spiller, {}) for name in names}
+            return {name: cut_state(name, layer_states[name].state(), self._spiller, {}) for name in names} or None
 
     def _upload(self, effort: _Effort, prefix: str, file: File) -> bool:
         """False if the checkpoint is no longer wanted, or if the tensors have changed since they were cut."""
@@ -347,9 +353,11 @@ class EmergencyWriter:
         return now.step == state.step and state.digests.items() <= now.digests.items()
 
 
-def _replicas_in_turn(held: HeldState) -> list[str]:
+def _writers_in_turn(held: HeldState, copy: Copy | None) -> list[str]:
     """This worker's data-parallel group. Machines alternate, so that the first writers are each other's witnesses."""
     me, groups = held.testimony.worker, held.layout.dp_groups if held.layout else ()
+    if copy and 0 < len(copy.places) < len(copy.state.digests):  # Nobody else has this share.
+        return [me]
     by_machine: dict[str, list[str]] = {}
     for worker in next((group for group in groups if me in group), (me,)):
         by_machine.setdefault(m.machine_of(worker), []).append(worker)

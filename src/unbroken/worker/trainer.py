@@ -24,7 +24,7 @@ from unbroken.errors import CallRaised, Damaged, UnbrokenError
 from unbroken.numerics.step_result import StepStats
 from unbroken.worker.attempt import for_vote
 from unbroken.worker.catch_up import StateTransfer, advance_learner, become_learner
-from unbroken.worker.earlier_state import LONG_UPDATE, EarlierState, is_needed
+from unbroken.worker.earlier_state import LONG_UPDATE, EarlierState, needs_whole_copies, share_of
 from unbroken.worker.loading import CheckpointReader, LayoutLoader
 from unbroken.worker.pipeline import StageRuntime
 from unbroken.worker.protocol import (
@@ -82,6 +82,10 @@ class Trainer:
         """The last generation in which spare memory went to learners, and so was not free for a checkpoint."""
         self._update_seconds = 0.0
         """Of the last update."""
+        self._share: frozenset[str] = frozenset()
+        """The layer states of which this worker copies the state before each update."""
+        self._copies_all = False
+        """Whether the last decision asked for whole copies, as the next probably will."""
         self._expedited: deque[SendSnapshots] = deque()
 
     def expedite(self, tasks: Iterable[Task]) -> None:
@@ -172,6 +176,8 @@ class Trainer:
         if task.quotas:
             stage.set_quotas(task.quotas)
             self.transport.watch(task.seq.generation, stage.peers())
+        if not self._copies_all and self.earlier_state.begin(replica, self._share, stage.spare_memory):
+            stage.when_idle = self.earlier_state.advance
         step = train_step(task, stage, replica, self.data, self.spot_checks, self.writer, self.trace)
         try:
             vote = next(step)  # Runs all the passes and all-reduces.
@@ -179,7 +185,8 @@ class Trainer:
             self.spot_checks.withdraw_early_samples()
         self._prepared = step
         is_slow = self._update_seconds > LONG_UPDATE * self.settings.stop_timeout
-        return replace(vote, needs_earlier=is_slow or is_needed(replica, stage.layout.replica_groups[stage.index]))
+        holders = stage.layout.replica_groups[stage.index]
+        return replace(vote, needs_earlier=is_slow or needs_whole_copies(replica, holders))
 
     def _apply(self, decision: m.Decision) -> None:
         """Runs the rest of `train_step`, unless the state was dropped after the vote."""
@@ -198,14 +205,12 @@ class Trainer:
             self.writer.record_trace(StepTrace(number, self.transport.me, self._stage_index, intervals))
 
     @contextmanager
-    def _with_earlier_state(self, is_wanted: bool) -> Iterator[None]:
+    def _with_earlier_state(self, is_whole: bool) -> Iterator[None]:
         """Copies the state. The update's log and its spot check get only the spare memory that the copy leaves."""
-        stage, spare = self.stage, self.stage.spare_memory if self.stage else 0
-        if is_wanted:
-            with self.trace("update", "copy"):
-                self.earlier_state.renew(self.replica, spare - self.replica.update_log.size)
-        else:
-            self.earlier_state.drop()
+        stage, spare, self._copies_all = self.stage, self.stage.spare_memory if self.stage else 0, is_whole
+        with self.trace("update", "copy"):
+            share = None if is_whole else self._share
+            self.earlier_state.renew(self.replica, spare - self.replica.update_log.size, share)
         if stage:
             stage.spare_memory = spare - self.earlier_state.memory
         try:
@@ -320,6 +325,7 @@ class Trainer:
             backend = ZeroMQBackend(transport) if command.force_zeromq else self.backend
             self.stage = self.runtime(command, replica, transport, backend, self.settings, self.trace)
             self._stage_index, self.stage.between_passes = self.stage.index, self._send_snapshots
+            self._share = share_of(transport.me, self.stage.gradient_groups, replica.profile)
             transport.connect(generation, command.addresses, loader.peers | self.stage.peers())
             backend.open(generation, replica.model.device.torch_device)
             if self.settings.gpus:

@@ -207,24 +207,28 @@ def catches_up_in_split(h: History, restore: Row) -> bool:
 
 
 def loses_a_witness(h: History, restore: Row, faults: list[Fault]) -> bool:
-    """Whether the faults left a layer on one of its machines, and the run said that it undid an unconfirmed update.
+    """Whether the faults left a layer on one of three or more machines, and the run gave up an unconfirmed update.
 
-    Within one machine, that takes a fault of the coordinator too, and only one holder of the layer may be left.
+    With two machines the run must undo that update, since the audit's disks have room for the copies.
+    Within one machine, the same goes for workers, and it takes a fault of the coordinator too.
     The job must have seen an update that was not reported, unless the report may have been lost with its coordinator.
     """
     since = min((fault.t for fault in faults), default=inf) - SLACK
-    if not any(SAYS_UNCONFIRMED in event["message"] for event in h.events("warning", since, restore["t"])):
+    warnings = [event for event in h.events("warning", since, restore["t"]) if SAYS_UNCONFIRMED in event["message"]]
+    if not warnings:
         return False
     has_failed_over = any(map(h.hits_coordinator, faults))
     reported = next((event["step"] for event in reversed(h.events("step", until=restore["t"]))), 0)
     has_update = any(row["step"] > reported for row in h.rows("update", since - h.deadline, restore["t"]))
     if not (has_update or has_failed_over or h.splits(since, restore["t"])):
         return False
-    parties = ("host", "id") if has_failed_over else ("host",)
-    for fault, layer, party in product(faults, range(h.job["layers"]), parties):
-        holders = [worker for worker in h.layout_at(fault.t)["workers"] if layer in worker["layers"]]
+    # The update was made in the last layout before the warning. In a split, that may be the other side's.
+    times = [fault.t for fault in faults] if h.splits(since, restore["t"]) else [warnings[-1]["t"]]
+    for t, layer in product(times, range(h.job["layers"])):
+        holders = [worker for worker in h.layout_at(t)["workers"] if layer in worker["layers"]]
         spared = [worker for worker in holders if not any(one.hits(worker) for one in faults)]
-        if len({worker[party] for worker in spared}) == 1 < len({worker[party] for worker in holders}):
+        party = "id" if has_failed_over and len({worker["host"] for worker in holders}) == 1 else "host"
+        if len({worker[party] for worker in spared}) == 1 and len({worker[party] for worker in holders}) > 2:
             return True
     return False
 

@@ -82,8 +82,9 @@ class Recovery(Record):
                 )
 
     def lost_a_witness(self, start: float, restored: float, faults: list[dict], layouts: list[dict]) -> bool:
-        """Whether the run undid an update because the faults left a layer on only one of its hosts, and said so.
+        """Whether the run gave up an update because the faults left a layer on one of three or more hosts, and said so.
 
+        With two hosts the run must undo that update, since the audit's disks have room for the copies.
         The warning must name that host's worker, and the job itself must have logged that update there. Its step must
         not have been reported, unless that report may have been lost with its coordinator.
         """
@@ -99,7 +100,8 @@ class Recovery(Record):
             for layout, layer in product(layouts, range(LAYERS)):
                 holders = [w for w in layout["event"]["workers"] if layer in w["layers"]]
                 spared = [w for w in holders if not any(self.hits(f, w) for f in faults)]
-                if len({w["host"] for w in spared}) == 1 < len({w["host"] for w in holders}) and any(
+                is_last_of_many = len({w["host"] for w in spared}) == 1 and len({w["host"] for w in holders}) > 2
+                if is_last_of_many and any(
                     line[1:4] == ["update", str(layer), found["step"]] and start - self.d < float(line[0]) < restored
                     for w in spared
                     if w["id"] in found["workers"]
