@@ -237,10 +237,9 @@ Not yet shown for the new rules on ledgers, forks, pins and names:
 Faults:
 
 - **The open bugs** are in [the index of bugs](bugs/README.md), and among the [manual's limits](../docs/limits.md#open-bugs).
-- **A stop during a first stalled update saves nothing with three or more holders,** where `fd492f3f` saved. That is the price of [not copying the state](bugs/first-stall-of-all-holders-saves-nothing.md) in every step.
 - **An independent tester found silently wrong models under `Job(model=...)` in four rounds** ([test-of-cutting-and-sweeps.md](test-of-cutting-and-sweeps.md)). Those are fixed, but some guards read the module's code, so test it again. A plain number that a block writes to a global only after step 1 still goes unnoticed.
 - **Three late evictions are unexplained:** 5.03 s in seed 47000000613, and two in `unbroken chaos` while all hosts of a layout were lost or frozen.
-- **The audits excuse any restore after a lost witness,** although that is now allowed only if a copy had no room. The simulation never lends sums in shared memory.
+- **The simulation never lends sums in shared memory.**
 - **`make rehearse`, the cluster's audit on one machine, has not passed as a whole.** It has had too few cores for its time limits, and four of its checks each misjudge one case ([one-audit-harness.md](one-audit-harness.md)).
 - **One eviction is unexplained.** In a storm on 64 hosts, a worker that may have been healthy was evicted, and we have not examined why ([cluster-64.md](cluster-64.md#notes-on-the-runs-at-582e738)).
 - **A coordinator that gets too little processor time keeps the leadership,** even when another host is idle ([relays.md](relays.md#on-a-real-network)).

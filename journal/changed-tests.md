@@ -1822,3 +1822,14 @@ An independent reader, a model that wrote none of the changes, read every line t
 | Everything else | New cases, or names and signatures. As strict. |
 
 `test_tensors_stay_on_a_host_s_gpus…` failed once, since its last kill fell between the truncation and the writing of a worker's count of copied bytes. The job now replaces that file in one step. The test's own lines are unchanged, and no independent reader has seen this.
+
+## Shares of the earlier state, and the audits' lost witness
+
+No independent reader has seen these yet.
+
+| change | why |
+|---|---|
+| `test_three_parties_save_the_step_before_an_update_that_hangs_on_all[no warning sign]` | It is no longer expected to fail. Its body is unchanged. |
+| `test_all_stages_copy_their_state_only_if…` is now `test_each_layer_state_is_copied_only_once_unless_a_stage_has_two_parties` | It demanded no copy with three parties. It now demands exactly one of each layer state. |
+| `test_sound_hosts_end_a_pause_after_many_ties` | It became two tests of the same seed in `test_bad_machines.py`, one for each fix. |
+| `loses_a_witness` and `lost_a_witness` of the audits | Stricter. They excuse a restore only if the layer had three or more parties and one was left. The cluster's audit also goes by the layout of that update alone. |

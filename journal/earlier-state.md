@@ -4,22 +4,37 @@
 110 ms or more of llama-12's step, and 3.5 s of 4.9 on a GPU. And with two replicas, 18 of 78 single losses cost a restore, since an update that two machines began needs both hashes.
 The cure that was suggested for the second needed that very copy.
 
-**Result.** A run copies only if some stage could be left without a confirmed state. It then uses the copies to *undo* an update that has lost its witness.
+**Result.** Usually each layer state is copied once, by one of its holders and in idle time. All workers copy everything only if one lost host could leave a stage without a confirmed state. The run then uses the copies to *undo* an update that has lost its witness.
 
-## When to copy
+## When to copy everything
 
 Each vote says whether its worker needs a copy, and the decision then has all workers make one, since one stage's copies are no whole step.
 
 | case | why |
 |---|---|
 | A stage has two parties. | Either may be lost in the update. |
-| A stage has one party, on a CPU. | Its update may hang. A GPU that hangs takes a copy on it along. |
 | The job's own code runs in the update. | It may hang on all replicas alike. |
 | The last update took a twentieth of `--stop-timeout`. | The next may outlast a stop. |
 | One rack has all of a stage's machines but one. | The rack may be lost in the update. |
 
-Otherwise two of three parties finish the update and confirm it. What a stop has lost: PyTorch's own optimizer hanging for the first time on all but one of three or more parties, or on a lone GPU.
-No test had that, and it is now [an open bug](bugs/first-stall-of-all-holders-saves-nothing.md). The brief's model has dozens of replicas, so it copies nothing.
+## Shares
+
+Otherwise we first made no copy at all, since two of three parties finish the update and confirm it. But then a stop [saved nothing](bugs/first-stall-of-all-holders-saves-nothing.md) if PyTorch's own optimizer stalled on all holders but one.
+
+| option | verdict |
+|---|---|
+| Save the state of the one holder that has finished. | Nobody confirms its update. And if all stall, there is none. |
+| Each holder updates one part of the layers last, once two others have finished that part. | It needs no copy. But a stall leaves some layers at one step and some at the next, which is no checkpoint. |
+| One holder of each stage waits until all others have finished. | It starts the next step a whole update late, and the step waits for it. |
+| Keep a copy of the block in progress, and let the stop finish the update. | Whatever stalled the update would stall that too. |
+| **Each holder copies a share of the layer states.** | Chosen. A stalled worker's other threads still run, so its share can be written. |
+
+We built only the last. A step's passes do not change the state, so a worker copies its share 2 MiB at a time wherever it would otherwise wait, and the rest before the update.
+Another stage may still be in the last update then, so two files take turns. A GPU clones its share, or if that has no room, copies it to the host on a stream of its own.
+
+In a test with 20 holders, the one that had finished first wrote all of its unconfirmed step, and only then its share. It now turns to its share once it sees that no replica has contributed.
+
+What is still lost against `fd492f3f`: a stop while one holder's process is dead or frozen and all others but one have stalled.
 
 A copy now overwrites the last one's file, for 20 s, after which Linux would write it to disk. For 180 MiB that took 36 ms, against 100 to 690 ms for new pages, on a busy machine.
 On a CPU the copy's share of a step does not grow with the stage, since both grow with the parameters.

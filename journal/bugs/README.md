@@ -20,7 +20,7 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 | [Under Slurm, a moved run's old copy resumed](slurm-resumes-an-old-copy.md) | fixed |
 | [The upgrade from 0.2 dropped what etcd remembered of a run](upgrade-drops-etcd-s-memory.md) | fixed |
 | [Hosts that were stopped in turn during a long update saved nothing](stuck-stage-does-not-join-a-stop.md) | fixed |
-| [A stop saves nothing during the first update that stalls on most of a stage's holders](first-stall-of-all-holders-saves-nothing.md) | **open** |
+| [A stop saves nothing during the first update that stalls on most of a stage's holders](first-stall-of-all-holders-saves-nothing.md) | fixed |
 | [A stop just after a tie saves nothing, if the coordinator has seen the tie](tie-drops-the-earlier-step.md) | **open** |
 | [Without room in `TMPDIR` or in memory, a stop in a long update saves nothing](long-update-without-room-in-tmpdir.md) | **open** |
 | [A `--retract` to a damaged checkpoint was no longer taken back](failed-retract-is-not-taken-back.md) | fixed |
@@ -420,7 +420,7 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 | [A stop beside a frozen host is not recorded as a stop](stop-beside-a-frozen-host-looks-dead.md) | **open** |
 | [A job whose `optimizer` led to `sys.modules` never started](optimizer-that-uses-sys-hangs-the-start.md) | fixed |
 | [Two hosts with wrong results can end a sound job](two-wrong-hosts-end-a-sound-job.md) | **open** |
-| [After thirty attempts that all differ, no sound host ends the pause](thirty-ties-pause-for-good.md) | **open** |
+| [After thirty attempts that all differ, no sound host ends the pause](thirty-ties-pause-for-good.md) | fixed |
 | [A host aborted after its run had finished](host-aborts-as-it-exits.md) | fixed |
 | [The ledger and the notes took floats that are not finite](ledger-takes-an-infinite-float.md) | fixed |
 | [Expired keys for the data's S3 server hung the run](expired-keys-count-as-an-outage.md) | fixed |

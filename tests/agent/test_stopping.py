@@ -636,6 +636,18 @@ def test_a_stop_checkpoints_although_an_update_outlasts_the_stop_timeout(tmp_pat
     assert saved_steps(open_store(str(trial.directory)))
 
 
+def test_three_replicas_save_the_step_before_the_first_stall_of_pytorch_s_own_optimizer(tmp_path: Path) -> None:
+    job = {"job": JOBS / "long_update.py", "hangs_in": "kernel", "width": 30_000}  # One share goes to a file.
+    flags = ("--workers", 3, "--max-stages", 1, "--call-timeout", "1h", "--stop-timeout", 15)
+    with start(tmp_path / "run", *flags, **job) as host:
+        host.wait_for("step", lambda event: event["step"] == 4)
+        host.process.terminate()
+        host.wait(TERMINATED)
+    assert saved_steps(open_store(str(tmp_path / "run"))) == [last(host, "saved")] == [4]
+    run(tmp_path / "reference", command="reference", steps=4, **job)
+    assert verify(str(tmp_path / "run"), str(tmp_path / "reference")).ok
+
+
 @pytest.mark.parametrize(("hangs_in", "frozen"), [("optimizer", 0), ("report", 0), ("optimizer", 5_000_000)])
 def test_a_stop_saves_the_step_before_an_update_that_hangs_in_one_stage(
     hangs_in: str, frozen: int, tmp_path: Path

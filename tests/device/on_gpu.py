@@ -386,6 +386,21 @@ def test_the_state_from_before_an_update_is_kept_off_the_disk(
     assert model.digests() == digests
 
 
+def test_a_share_that_has_no_room_on_the_gpu_goes_to_the_host_beside_the_step(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("unbroken.worker.earlier_state._SMALL_BYTES", 0)
+    monkeypatch.delattr(EarlierState, "_clone")
+    model, earlier = _trained(), EarlierState(5, 1 << 30)
+    replica: Any = SimpleNamespace(model=model, state_hashes=StateHashes(1, digests := model.digests()))
+    earlier.begin(replica, digests.keys(), spare_memory=0)
+    earlier.renew(replica, 0, digests.keys())
+    for layer_state in model.layer_states.values():
+        for trainable in layer_state.trainables:
+            trainable.parameter.data.zero_()
+    by_name = emergency_files.cut_copy(earlier.copy, model.layer_states, spill.Spiller(5))
+    assert not earlier.memory and by_name.keys() == digests.keys()
+    assert all(emergency_files.hash_of(own) == digests[name].state for name, own in by_name.items())
+
+
 if not IS_REAL:
 
     def test_a_step_copies_only_a_few_numbers_to_the_host() -> None:

@@ -1,5 +1,6 @@
 """The last layer's update of step 5 never ends, or its `after_update`."""
 
+import importlib
 import time
 from functools import partial
 
@@ -10,9 +11,9 @@ from torch.utils.data import TensorDataset
 from unbroken import Job
 
 
-def job(steps: int = 100, hangs_in: str = "", frozen: int = 0) -> Job:
+def job(steps: int = 100, hangs_in: str = "", frozen: int = 0, width: int = 4096) -> Job:
     def last_layer() -> nn.Module:
-        layer = nn.Linear(4096, 2, bias=False)
+        layer = nn.Linear(width, 2, bias=False)
         layer.frozen = nn.Parameter(torch.randn(frozen), requires_grad=False) if frozen else None
         return layer
 
@@ -26,9 +27,17 @@ def job(steps: int = 100, hangs_in: str = "", frozen: int = 0) -> Job:
             for weight, state in self.state.items():
                 hang("optimizer", int(state["step"]), weight)
 
+    def stalling(weights: list[nn.Parameter], gradients: list, *state: list, **settings: object) -> None:
+        """Stands for a kernel of PyTorch's, in which no guard finds any code of the job's."""
+        kernel(weights, gradients, *state, **settings)
+        hang("kernel", int(state[-1][0]), weights[0])
+
+    if hangs_in == "kernel":
+        adam = importlib.import_module("torch.optim.adam")
+        kernel, adam._single_tensor_adam = adam._single_tensor_adam, stalling
     inputs = torch.randn(64, 8)
     return Job(
-        layers=[partial(nn.Linear, 8, 4096), nn.Tanh, last_layer],
+        layers=[partial(nn.Linear, 8, width), nn.Tanh, last_layer],
         dataset=TensorDataset(inputs, (inputs.sum(1) > 0).long()),
         loss=lambda output, target: (nn.functional.cross_entropy(output, target, reduction="sum"), len(target)),
         optimizer=lambda named: (Counting if hangs_in == "optimizer" else torch.optim.Adam)([p for _, p in named]),

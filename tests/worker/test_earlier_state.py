@@ -18,7 +18,7 @@ from unbroken.numerics.model import empty_model
 from unbroken.numerics.step import Step
 from unbroken.numerics.step_result import combine_step_stats
 from unbroken.worker.earlier_state import EarlierState
-from unbroken.worker.emergency_files import HeldShard, cut_copy, cut_state
+from unbroken.worker.emergency_files import HeldShard, cut_copy, cut_state, hash_of
 from unbroken.worker.replica import Numerics, Replica
 
 
@@ -62,6 +62,34 @@ def test_the_last_copy_does_not_count_against_the_room_for_the_next(monkeypatch:
         earlier.renew(SimpleNamespace(state_hashes=StateHashes(step, digests), model=model), spare_memory=0)
         assert earlier.copy
         files.append(earlier.copy.data)
+
+
+@pytest.mark.parametrize("idle_pieces", [0, 1, 100])
+@pytest.mark.parametrize("disk", ["has room", "fills up"])
+def test_a_share_is_copied_ahead_and_leaves_the_last_one_whole(
+    idle_pieces: int, disk: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    free = [1 << 40]
+    monkeypatch.setattr(spill, "free_bytes", lambda: free[0])
+    weights = {name: nn.Parameter(torch.zeros(3 << 19)) for name in "01"}
+    live = {name: LayerState(name, {"w": one}, dict, [Trainable("w", one)], None) for name, one in weights.items()}
+    earlier, spiller = EarlierState(1200), spill.Spiller(600)
+
+    def copied() -> dict[str, str]:
+        return {name: hash_of(shards) for name, shards in cut_copy(earlier.copy, live, spiller).items()}
+
+    last = None
+    for step in range(1, 6):
+        hashes = StateHashes(step, {name: one.digests() for name, one in live.items()})
+        replica = SimpleNamespace(state_hashes=hashes, model=SimpleNamespace(layer_states=live))
+        assert earlier.begin(replica, {"1"}, 1 << 30)
+        pieces = [earlier.advance() for _ in range(idle_pieces)]
+        assert not (idle_pieces == 100 and pieces[-1]) and (last is None or copied() == last)
+        free[0] = 0 if disk == "fills up" and step > 1 else free[0]
+        earlier.renew(replica, 1 << 30, {"1"})
+        weights["1"].data += 1
+        assert copied() == (last := {"1": hashes.digests["1"].state})
+        assert not earlier.precedes(StateHashes(step + 1, hashes.digests))
 
 
 class _LateStarter(torch.optim.SGD):
