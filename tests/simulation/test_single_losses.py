@@ -3,7 +3,7 @@
 import pytest
 
 from tests.simulation.arithmetic import Shape
-from tests.simulation.scenario import HostKind
+from tests.simulation.scenario import HostKind, costs_of
 from tests.simulation.script import JITTERS, Script, scenario
 from tests.simulation.world import DEADLINE, Violation
 from unbroken import events
@@ -13,6 +13,7 @@ from unbroken.comm.settings import Cadence
 from unbroken.coordinator.disputes import Referee
 from unbroken.coordinator.effects import Send
 from unbroken.plan.layout import LayoutConfig
+from unbroken.worker.attempt import Attempt
 
 _AFTER_THE_DECISION = (0.0, 0.005, 0.01, 0.02, 0.03, 0.05, 0.3, 0.9)
 """Seconds. An update takes about 0.02, and a step 1."""
@@ -151,3 +152,25 @@ def test_a_rack_with_two_of_three_holders_is_lost_in_an_update(seed: int) -> Non
     _lose(script, 2, "kill")
     script.finish()
     assert script.undone() == [5] and not script.events(events.Restored)
+
+
+@pytest.mark.parametrize("victim", [1, 6])
+def test_workers_with_no_room_for_the_totals_repair_a_step_until_their_all_reduce_begins(victim: int) -> None:
+    shape, repairs = Shape(4, True, 12), 0
+    memory = int(costs_of(shape).worker_memory([(0, 2, 4)])) + (1 << 19)
+    for seed, seconds in enumerate((0.3, 0.6, 0.8, 0.9, 1.0, 1.1, 1.2, 1.3)):
+        script = Script(scenario((0, *[1] * 6), shape, LayoutConfig(2, 2, "1f1b"), steps=7, memory=memory), seed)
+        script.until_event(events.Stepped, step=4)
+        assert not all(worker.trainer.stage._keeps_sums for worker in script.run.workers.values())
+        script.declare("kill_host")
+        script.wait(seconds)
+        _lose(script, victim, "kill")
+        script.finish()
+        repairs += bool(script.world.paths["repair with no room for the totals"])
+    assert repairs >= 3
+
+
+def test_the_checks_notice_a_repair_from_overwritten_sums(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(Attempt, "has_lost_sums", property(lambda _: False, lambda *_: None), raising=False)
+    with pytest.raises(Violation):
+        test_workers_with_no_room_for_the_totals_repair_a_step_until_their_all_reduce_begins(1)

@@ -54,7 +54,11 @@ class MemoryBudget(NamedTuple):
     """How a worker uses the memory that is left after its stage's needs."""
 
     repairs: bool
-    """Whether the worker keeps what it needs to resume a step after another worker has failed."""
+    """Whether the worker keeps the tensors that it has sent, to resume a step after another worker has failed."""
+    keeps_sums: bool
+    """Whether the all-reduce's result gets a buffer of its own. Otherwise no repair is possible once that has begun."""
+    repair_bytes: int
+    """For both."""
     offloads: int
     """How many offloaded micro-batches the worker may accept from each peer replica in a step."""
     free_bytes: int
@@ -218,34 +222,34 @@ class Costs:
         needed = self._profile.layer_states(layout.layers_held_by(worker))
         return self.witness_memory(layout, worker) <= free and self.loading_memory((), needed) <= memory
 
-    def repair_memory(self, layout: Layout, stage: int) -> int:
-        """The extra memory that lets a step be resumed after a failure.
-
-        It holds every tensor sent, and the all-reduce's result apart from the local sums. GPipe also has the lost
-        micro-batches in flight.
-        """
-        quota, total = max(layout.quotas[stage]), 0.0
+    def _repair_memory(self, layout: Layout, stage: int) -> tuple[int, int]:
+        """The bytes for `MemoryBudget.repairs` and `keeps_sums`. GPipe also has the lost micro-batches in flight."""
+        quota, passes, totals = max(layout.quotas[stage]), 0.0, 0.0
         for chunk in layout.chunks_of(stage):
             cost = self.chunk(chunk.start, chunk.stop)
-            sent = cost.input + cost.output
-            total += quota * sent + cost.sums / 2
+            passes += quota * (cost.input + cost.output)
+            totals += cost.sums / 2
             if TRAITS[layout.schedule].forwards_first:
-                total += min(chunk.in_flight_limit, quota) * cost.activations
-        return int(total)
+                passes += min(chunk.in_flight_limit, quota) * cost.activations
+        return int(passes), int(totals)
 
-    def memory_budget(self, layout: Layout, stage: int, memory: int, repairs: bool) -> MemoryBudget:
-        """Spends a worker's spare `memory` first on `repairs`, if they are wanted, and then on offloading."""
+    def memory_budget(self, layout: Layout, stage: int, memory: int, repairs: bool, sums: bool = True) -> MemoryBudget:
+        """Spends a worker's spare `memory` on `repairs` and then on their `sums`, if wanted, and last on offloading."""
         free = memory - self._stage_memory(layout, stage, lockstep=False)  # Both would break the lockstep.
         free, chunks = max(free, min(memory - self.stage_memory(layout, stage), 0)), layout.chunks_of(stage)
-        repairs = repairs and free >= self.repair_memory(layout, stage)
-        free -= repairs * self.repair_memory(layout, stage)
+        for_passes, for_totals = self._repair_memory(layout, stage)
+        repairs = repairs and free >= for_passes
+        sums = sums and repairs and free >= for_passes + for_totals
+        repair_bytes = repairs * for_passes + sums * for_totals
+        free -= repair_bytes
         # One offloaded micro-batch runs at a time. The others hold their messages: before running, or for a repair.
         running = int(max(self.chunk(chunk.start, chunk.stop).activations for chunk in chunks))
         # No rank has a longer row than rank 0, which lacks only the adjacent peers on one side.
         most_peers = len(offload_peers(layout, layout.dp_groups[stage][0])) + BESIDE
         messages = most_peers * max(self.bytes_at_cut[c.start] + self.bytes_at_cut[c.stop] for c in chunks) + 1
         offloads = min(max(free - running, 0) // 2 // messages, max(layout.quotas[stage]))
-        return MemoryBudget(repairs, offloads, free - (running + offloads * messages if offloads else 0))
+        free -= running + offloads * messages if offloads else 0
+        return MemoryBudget(repairs, sums, repair_bytes, offloads, free)
 
 
 def _scratch(cost: Cost, activations: int) -> float:

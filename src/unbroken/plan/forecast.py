@@ -154,7 +154,7 @@ def _plan(profile: JobProfile, config: LayoutConfig, run: RunConditions) -> tupl
 def _stage(costs: Costs, layout: Layout, stage: int, memory: int, kinds: Mapping[str, str]) -> StageForecast:
     chunks = [costs.chunk(chunk.start, chunk.stop) for chunk in layout.chunks_of(stage)]
     state, sums = int(sum(chunk.state for chunk in chunks)), int(sum(chunk.sums for chunk in chunks))
-    repairs = costs.repair_memory(layout, stage) * costs.memory_budget(layout, stage, memory, repairs=True).repairs
+    repairs = costs.memory_budget(layout, stage, memory, repairs=True).repair_bytes
     least, workers = costs.stage_memory(layout, stage), layout.dp_groups[stage]
     hosts = _count_kinds(sorted(workers), kinds)
     return StageForecast(layout.layers_of(stage), len(workers), state, sums, least, repairs, hosts)

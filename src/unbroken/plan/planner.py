@@ -32,8 +32,10 @@ _MIN_HALVING_GAIN = 0.15
 """On many hosts, half of the workers are left out if that takes this share off the step time."""
 _MIN_REPLICAS_AFTER_HALVING = 3
 """A gain in speed must not make a failure cost a restore from the checkpoint."""
-_TOLERATED_SHARE, _TOLERATED_SECONDS = 0.03, 0.05
-"""A newcomer gets a place unless that is predicted to add more than both to a step, which is the prediction's error."""
+_TOLERATED_SHARE = 0.03
+"""A newcomer gets a place unless that is predicted to add more to a step than this, the prediction's error."""
+_SHORTEST_PREDICTABLE = 0.1
+"""Seconds. A shorter step is mostly waits that the cost model does not see, so no newcomer is turned away for it."""
 _NOTICEABLE_LINK = 0.1
 """No site is left out unless the links between sites add this share to a step."""
 _COLD_STEP = 0.5
@@ -272,7 +274,8 @@ class Planner:
             return True
         seconds = self._step_seconds(present)
         share = SINGLE_REPLICA_PENALTY if after.on_one_worker < before.on_one_worker else _TOLERATED_SHARE
-        return self._step_seconds(candidate) <= seconds + among_equals * max(share * seconds, _TOLERATED_SECONDS)
+        limit = max((1 + share) * seconds, _SHORTEST_PREDICTABLE) if among_equals else seconds
+        return self._step_seconds(candidate) <= limit
 
     def _rank(self, option: _Option, fewest_spares: bool = False) -> tuple[float, ...]:
         """No gain from a small worker is worth the run's replicas, or the schedule that the user has asked for."""

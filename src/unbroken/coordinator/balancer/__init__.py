@@ -234,12 +234,12 @@ class Balancer:
 
     def _displaces_repairs(self, old: Layout, new: Layout) -> bool:
         """Whether `new` needs the memory of a worker's repair buffers, which it holds until the next quiesce."""
-        return any(
-            self._costs.memory_budget(old, stage, memory, True).repairs
-            and not self._costs.memory_budget(new, stage, memory, True).repairs
-            for stage in range(len(new.dp_groups))
-            for memory in self._memories(new, stage)
-        )
+        for stage in range(len(new.dp_groups)):
+            for memory in self._memories(new, stage):
+                before, after = (self._costs.memory_budget(one, stage, memory, True) for one in (old, new))
+                if before.repairs > after.repairs or before.keeps_sums > after.keeps_sums:
+                    return True
+        return False
 
     # Layouts. `held` has the available workers, each with the names of the layer states that it holds.
 
