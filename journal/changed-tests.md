@@ -1822,3 +1822,5 @@ An independent reader, a model that wrote none of the changes, read every line t
 | Everything else | New cases, or names and signatures. As strict. |
 
 `test_tensors_stay_on_a_host_s_gpus…` failed once, since its last kill fell between the truncation and the writing of a worker's count of copied bytes. The job now replaces that file in one step. The test's own lines are unchanged, and no independent reader has seen this.
+
+`test_a_stop_beside_a_frozen_host_is_recorded_as_a_stop` was an expected failure. It now passes, and also demands that `unbroken stop` exits 0 and prints the last step.

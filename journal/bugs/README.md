@@ -417,7 +417,7 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 
 | bug | status |
 |---|---|
-| [A stop beside a frozen host is not recorded as a stop](stop-beside-a-frozen-host-looks-dead.md) | **open** |
+| [A stop beside a frozen host is not recorded as a stop](stop-beside-a-frozen-host-looks-dead.md) | fixed |
 | [A job whose `optimizer` led to `sys.modules` never started](optimizer-that-uses-sys-hangs-the-start.md) | fixed |
 | [Two hosts with wrong results can end a sound job](two-wrong-hosts-end-a-sound-job.md) | **open** |
 | [After thirty attempts that all differ, no sound host ends the pause](thirty-ties-pause-for-good.md) | **open** |

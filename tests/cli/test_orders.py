@@ -160,7 +160,6 @@ def test_a_kept_checkpoint_stays_when_a_refused_launch_withdraws_its_flags() -> 
         apply(state, c.KeepForGood(4))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/stop-beside-a-frozen-host-looks-dead.md")
 def test_a_stop_beside_a_frozen_host_is_recorded_as_a_stop(tmp_path: Path) -> None:
     with (
         EtcdCluster(tmp_path / "etcd", size=1) as etcd,
@@ -170,9 +169,8 @@ def test_a_stop_beside_a_frozen_host_is_recorded_as_a_stop(tmp_path: Path) -> No
         frozen = trial.join(etcd.endpoints, 1)
         settled(coordinating, 2)
         frozen.signal_all(signal.SIGSTOP)
-        with Command("stop", trial.directory, env=TOKEN) as stop:
-            coordinating.wait(STOPPED)
-            stop.kill()
+        stopped = _step(unbroken("stop", trial.directory, env=TOKEN))
+        assert _latest(coordinating.wait(STOPPED)) == stopped
         frozen.kill()
     status = read_written_status(open_store(str(trial.directory)))
     assert status and status.state == "stopped"

@@ -20,6 +20,13 @@ class Orders:
         self._coordinator = coordinator
         self.answers: dict[str, Answer] = {}
         """For the status, by the orders' names."""
+        self._is_told_to_stop = False
+
+    @property
+    def have_ended_the_run(self) -> bool:
+        """Whether a stop stands and every step is saved. A host that is only frozen obeys that stop when it wakes."""
+        log = self._coordinator.log
+        return self._is_told_to_stop and log.progress == log.saved
 
     def review(self, standing: Mapping[str, Order | None], hosts: Collection[str]) -> set[str]:
         """Call this every second or so. Returns those of the connected `hosts` that must leave."""
@@ -29,7 +36,8 @@ class Orders:
         orders = {name: order for name, order in standing.items() if order}
         to_save = [self.answers[name].step or 0 for name, order in orders.items() if order.kind == "save"]
         self._coordinator.checkpointing.order(any(max(step, 1) > self._coordinator.log.saved for step in to_save))
-        if any(order.kind == "stop" for order in orders.values()):
+        self._is_told_to_stop = any(order.kind == "stop" for order in orders.values())
+        if self._is_told_to_stop:
             return set(hosts)
         return {host for order in orders.values() for host in order.hosts}.intersection(hosts)
 

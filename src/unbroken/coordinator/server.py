@@ -285,7 +285,8 @@ class _Server:
 
     @property
     def _is_last(self) -> bool:
-        return self._coordinator.stop.closing or not self._coordinator.membership.live
+        coordinator = self._coordinator
+        return coordinator.stop.closing or not coordinator.membership.live or self._orders.have_ended_the_run
 
     def _return_the_store(self) -> None:
         """Writes the history and the status through the lender, if any, before it or this coordinator leaves.
