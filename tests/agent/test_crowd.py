@@ -1,9 +1,11 @@
 """Many hosts that start at once: a few go first, and the first layout waits for the others."""
 
+import copy
 import random
 import threading
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 import pytest
 from msgspec.structs import replace
@@ -15,6 +17,7 @@ from unbroken.agent import turns
 from unbroken.agent.etcd_server import EtcdServer
 from unbroken.agent.host import Host
 from unbroken.comm import messages as m
+from unbroken.comm.etcd import EtcdAway
 from unbroken.comm.sockets import Keys
 from unbroken.coordinator.crowd import Crowd
 from unbroken.coordinator.election import Claim, Election
@@ -82,6 +85,23 @@ def test_neither_a_host_without_workers_nor_one_among_few_waits(last_host: Host)
     turns.await_turn(last_host)
     assert last_host.look_seconds == 0
     assert Crowd(last_host.etcd, TOKEN, "another directory").size() == 0
+
+
+def test_a_host_leaves_no_key_if_the_answer_to_its_first_try_was_lost(last_host: Host) -> None:
+    etcd, tries = copy.copy(last_host.etcd), list[bool]()
+
+    def swap(*arguments: Any) -> bool:
+        tries.append(last_host.etcd.swap(*arguments))
+        if len(tries) == 1:
+            raise EtcdAway("The answer was lost.")
+        return tries[-1]
+
+    vars(etcd)["swap"] = swap
+    (crowd := Crowd(etcd, TOKEN, "another directory")).enter()
+    eventually(lambda: tries == [True, False] and crowd.queue_up() == 0, "the second try")
+    crowd.leave()
+    eventually(lambda: crowd.size() == 0 and not crowd.is_counted, "the host to leave", seconds=60)
+    assert etcd.count("/unbroken/") == 2 * FEW_HOSTS + 1
 
 
 def test_the_last_few_hosts_of_a_crowd_share_one_deadline_at_most(monkeypatch: pytest.MonkeyPatch) -> None:

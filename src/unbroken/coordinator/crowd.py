@@ -64,6 +64,7 @@ class Crowd:
                 self._lease = self._etcd.grant(_LEASE_SECONDS)
                 self._etcd.swap(self._prefix + self._name, 0, b"", self._lease)
                 self._has_left.wait()
-                self._etcd.revoke(self._lease)
+                for prefix in (self._prefix, self._queue):  # Not by the lease: a key may have an earlier try's.
+                    self._etcd.delete(prefix + self._name)
             self._has_left.wait(_RETRY_SECONDS)
         self.is_counted = False
