@@ -117,6 +117,17 @@ class _Message(msgspec.Struct, frozen=True, tag=True):
     pass
 
 
+class LayoutChange(msgspec.Struct, frozen=True):
+    """A change of layout that has yet to prove faster: see coordinator/balancer/layout_trial.py."""
+
+    previous: Layout
+    """In a message its workers have no names, and no quotas."""
+    utilization: float
+    """Of the previous layout."""
+    promise: float
+    """The fraction of a step that the change was predicted to save."""
+
+
 class Decision(msgspec.Struct, frozen=True, omit_defaults=True):
     """The commit of a step. Every worker that voted on the command `voted_seq` applies its gradients."""
 
@@ -137,6 +148,8 @@ class Decision(msgspec.Struct, frozen=True, omit_defaults=True):
     """A worker applies `result` only if it follows from this."""
     keeps_earlier: bool = False
     """Whether all workers copy their state before this update. One stage's copies alone would be no whole step."""
+    on_trial: LayoutChange | None = None
+    """For the next coordinator."""
 
     def event(self, digests: dict[str, Digests], time: float) -> Stepped:
         """The step's event, without its examples. `digests` are of the whole state after the update."""

@@ -296,6 +296,7 @@ class CommitProtocol:
             alone=alone,
             tally=self.counter.tally(votes),
             keeps_earlier=any(vote.needs_earlier for vote in votes.values()) or self._relies_on_one_rack(),
+            on_trial=self.balancer.on_trial,
         )
 
     def _relies_on_one_rack(self) -> bool:

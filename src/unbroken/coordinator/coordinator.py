@@ -505,7 +505,8 @@ class Coordinator:
         # A worker that was away knows only an old layout, and may well be the first to report.
         newer = not self.commit.laid_out and self._inherited_from < inventory.as_of < m.SequenceNumber(generation, 0)
         if (layout := inventory.layout) and (newer or self.balancer.layout is None):
-            self.balancer.layout, self._inherited_from = layout, inventory.as_of
+            self._inherited_from = inventory.as_of
+            self.balancer.inherit(layout, inventory.decision)
             membership.world_size = max(membership.world_size, m.size_of(layout))
             self.rendezvous.inherit_layout(layout, inventory.absent, self.command.seq.generation == generation + 1)
             for worker in (*layout.workers, *inventory.absent):

@@ -198,6 +198,11 @@ class Planner:
         """The step time of an existing layout in seconds, if its quotas were balanced for the workers' speeds."""
         return self._step_seconds(self._as_candidate(layout, workers))
 
+    def adapt(self, layout: Layout, workers: Sequence[WorkerSpec]) -> Layout | None:
+        """The same cuts for other workers, if those have room for them."""
+        candidate = self._placement.adapt(layout, workers)
+        return self._to_plan(candidate).layout if candidate and self._step_seconds(candidate) < math.inf else None
+
     def _as_candidate(self, layout: Layout, workers: Sequence[WorkerSpec]) -> CandidateLayout:
         by_id = {worker.id: worker for worker in workers}
         dp_groups = [CandidateGroup([by_id[w] for w in dp_group], self._micro_batches) for dp_group in layout.dp_groups]

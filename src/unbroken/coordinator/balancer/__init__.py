@@ -97,6 +97,16 @@ class Balancer:
     def wants_new_layout(self) -> bool:
         return self._after_eviction or self._proposal_is_faster
 
+    @property
+    def on_trial(self) -> m.LayoutChange | None:
+        assert self.layout is not None
+        return self._trial.bequest(self.layout, self.proposal, self._promise)
+
+    def inherit(self, layout: Layout, decision: m.Decision | None) -> None:
+        """Takes an earlier coordinator's last layout and decision."""
+        self.layout = layout
+        self._trial.inherit(decision.on_trial if decision else None, layout)
+
     def usable(self, workers: Iterable[str]) -> list[str]:
         """The `workers`, if they are enough for a pipeline. Empty otherwise."""
         return [worker.id for worker in self.planner.usable([self._candidate(w) for w in sorted(workers)])]
@@ -301,8 +311,14 @@ class Balancer:
 
     def _proven_layout(self, seconds: float, workers: Sequence[WorkerSpec]) -> Layout | None:
         """The previous layout if that measured faster, or a challenger that has won. A step now takes `seconds`."""
-        if self._trial.fallback or not (self._challenger and self._challenger.has_won):
-            return self._trial.fallback
+        assert self.layout is not None
+        if fallback := self._trial.fallback:
+            members = set(self.layout.workers)
+            if fallback.quotas and set(fallback.workers) == members:
+                return fallback
+            return self.planner.adapt(fallback, [worker for worker in workers if worker.id in members])
+        if not (self._challenger and self._challenger.has_won):
+            return None
         self._promise = 1 - self.planner.predict(self._challenger.layout, workers) / seconds
         return self._challenger.layout
 
@@ -325,12 +341,10 @@ class Balancer:
         self.proposal, self.planned_for, self._plan_is_stale, self._repairing = None, set(workers), True, repairing
         self._after_eviction = self._proposal_is_faster = self.must_mix = False
         self._is_repaired, self._challenger, self._foreseeable_seconds = repairing, None, _WORKERS_LAST_SECONDS
-        trial, self._trial = self._trial, LayoutTrial()
         if repairing or not proposal or not set(proposal.workers) <= set(workers) <= planned_for:
-            return None
-        if self.layout and set(proposal.workers) == set(self.layout.workers):
-            self._trial = trial
-            trial.begin(self.layout, self._promise)
+            proposal = None
+        if self.layout:
+            self._trial = self._trial.after(self.layout, workers, proposal, self._promise)
         return proposal
 
     def follow_eviction(self) -> None:
