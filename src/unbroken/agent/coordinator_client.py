@@ -49,6 +49,7 @@ _HEARTBEAT = 0.1
 _LOCAL_SILENCE_LIMIT = 0.6  # After this much silence, a coordinator on this same host is replaced.
 _WATCH_INTERVAL = 0.01  # Between two looks for a rival. Training goes on meanwhile, so they must cost little.
 _UNREACHED = 3  # By now a coordinator that has never answered would have been replaced, if it were dead.
+_TAKE_OVER = 12  # After a host has taken over, it declines for so long, and twice as long each time. It may be unfit.
 
 _KEEPALIVE_SECONDS = 20
 """Between idle polls of etcd in a large run. On some networks, a path that is idle for 30 s takes seconds to reopen."""
@@ -91,6 +92,7 @@ class CoordinatorClient:
         self.standing = Standing(self._deadline, has_workers=candidacy.settings.workers > 0)
         self._now = self._heard = self._lost_at = 0.0
         self._stand_at = 0.0  # The earliest time at which this host may stand again.
+        self._take_over_at, self._take_overs = 0.0, 0
         self._doubt = Doubt(election)
         self._own_doubt = 0, 0.0  # The generation of the claim that this host has doubted for a refusal, and when.
         self._side = 0  # A copy of `Watcher.side`, for the thread that polls etcd.
@@ -222,6 +224,8 @@ class CoordinatorClient:
         if not self.connections.answered(address, message, self._now):
             return ()
         self.must_leave |= message.must_leave
+        if message.take_over:
+            self._take_over(message.take_over)
         self._watcher.hear_coordinator(message)
         self._record_hosts(message.hosts)
         if message.rank:
@@ -235,6 +239,13 @@ class CoordinatorClient:
         known = max(self.seen.number - message.after.number, 0) if same else 0
         self.seen = m.SequenceNumber(message.after.generation, message.after.number + max(len(message.events), known))
         return message.events[known:]
+
+    def _take_over(self, revision: int) -> None:
+        """The coordinator shares a core with workers, and will resign when it finds this host's claim."""
+        if not self._candidacy.settings.workers and self._now >= self._take_over_at:
+            self._take_over_at = self._now + _TAKE_OVER * self._deadline * 2**self._take_overs
+            self._take_overs += 1
+            self._stand(revision)
 
     def _note_answer(self, address: str) -> None:
         self._heard, self._incumbent = self._now, ""

@@ -139,7 +139,8 @@ class Watcher:
             return heartbeat
         generation, time = self._coordinator
         stamp = m.Stamp(generation, time + self.now - self._heard_at)
-        return replace(heartbeat, sightings=self.table.copy(self.now), stamp=stamp, watchers=self.watchers)
+        heartbeat = replace(heartbeat, stamp=stamp, watchers=self.watchers, has_excerpt=not self._is_whole)
+        return replace(heartbeat, sightings=self.table.copy(self.now))
 
     def hear_coordinator(self, batch: m.EventBatch) -> None:
         """Only an answer to a heartbeat shows that the coordinator is in touch. It may be sending, and hear nothing."""

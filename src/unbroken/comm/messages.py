@@ -1010,6 +1010,8 @@ class HostHeartbeat(_Message, frozen=True, omit_defaults=True):
     """This and the next two are set only if the host may know something that the coordinator does not."""
     stamp: Stamp | None = None
     watchers: dict[str, str] = {}
+    has_excerpt: bool = False
+    """Whether `sightings` has only the host's own workers."""
     has_finished: bool = False
     """Whether the host has heard that the run has finished. Its workers then exit on purpose."""
     is_starting: bool = False
@@ -1074,6 +1076,8 @@ class EventBatch(_Message, frozen=True, omit_defaults=True):
     """The coordinator's, in an answer to a heartbeat."""
     must_leave: bool = False
     """Whether the user has ordered this host to stop, as after SIGTERM."""
+    take_over: int = 0
+    """If set, a host without workers may replace the claim that etcd has at this revision."""
 
 
 class Refusal(_Message, frozen=True):

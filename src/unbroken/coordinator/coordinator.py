@@ -41,6 +41,7 @@ from unbroken.coordinator.liveness import Eviction, Liveness, Reason
 from unbroken.coordinator.mandate import Mandate
 from unbroken.coordinator.membership import Membership
 from unbroken.coordinator.open_checks import OpenCheckTracker
+from unbroken.coordinator.phases import Phase
 from unbroken.coordinator.recovery import Recovery
 from unbroken.coordinator.rendezvous import Rendezvous
 from unbroken.coordinator.round import Round
@@ -147,6 +148,15 @@ class Coordinator:
     @property
     def _idle(self) -> bool:
         return isinstance(self.command, m.Work) and not self.command.compute
+
+    @property
+    def may_hand_over(self) -> bool:
+        """Whether a failover would now cost least: all workers compute, and nothing else is under way."""
+        membership, round_ = self.membership, self.round
+        is_computing = round_.phase is Phase.COMPUTING and round_.unanswered == round_.members and not round_.unapplied
+        has_faults = membership.suspected or membership.awaited or membership.evictions.withheld
+        is_busy = self.checkpointing.checkpoint or self.catch_up.learners or self.stop.is_asked or self.stop.closing
+        return is_computing and not (has_faults or is_busy or self.ended)
 
     def owes_checkpoint(self) -> bool:
         """Whether a closing coordinator must stay until a checkpoint is committed."""
@@ -389,7 +399,8 @@ class Coordinator:
             stamp = heartbeat.stamp
             is_new_here = not stamp or stamp.generation != self.config.generation
             self._merge(heartbeat.sightings, stamp.time if stamp and not is_new_here else 0)
-            self.rendezvous.heard_sightings(heartbeat, is_inherited=is_new_here and bool(heartbeat.watcher_address))
+            is_whole = bool(heartbeat.watcher_address) and not heartbeat.has_excerpt
+            self.rendezvous.heard_sightings(heartbeat, is_inherited=is_new_here and is_whole)
         if self.membership.recalled:
             self.commit.advance()
 

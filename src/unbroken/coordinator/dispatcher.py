@@ -147,7 +147,7 @@ class Dispatcher:
 
     def tell_hosts(self, now: float, at_once: bool) -> None:
         self.subscribers.time = self._membership.elapsed
-        self.subscribers.flush(now, at_once, self._coordinator.watchers.news)
+        self.subscribers.flush(now, at_once, self._coordinator.watchers.news, self._coordinator.watchers.keepers)
 
     def flush(self, now: float, at_once: bool) -> None:
         self._ping_the_late(now)
@@ -207,6 +207,7 @@ class Dispatcher:
             self._connections.send(route, m.Refusal(message))
         else:
             present = tuple(filter(None, (coordinator.commit.paused or coordinator.commit.laid_out, coordinator.ended)))
+            coordinator.watchers.takes_turns = self.relays.table.turns > 1
             coordinator.hear_host(heartbeat)
             self.subscribers.time, watch = self._membership.elapsed, coordinator.watchers.answer(heartbeat)
             self.subscribers.hear(route, heartbeat, self._membership.now, present, watch, coordinator.rank)
@@ -215,6 +216,8 @@ class Dispatcher:
             coordinator.hear_setbacks(heartbeat.host, heartbeat.setbacks)
             for incident in heartbeat.incidents:
                 coordinator.incident(incident)
+            if coordinator.watchers.is_ready_spare(heartbeat.host) and coordinator.may_hand_over:
+                self.subscribers.invite(heartbeat.host, self._lease.revision)
 
     def _ping(self) -> m.Ping:
         stamp = m.Stamp(self._coordinator.config.generation, self._membership.elapsed)

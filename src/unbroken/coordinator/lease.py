@@ -30,6 +30,8 @@ class Lease:
         """Whether the last renewal left the claim in etcd and undoubted, and how many renewals have done so."""
         self.doubts = 0
         """How many renewals have found the claim doubted."""
+        self.revision = 0
+        """Of the entry in etcd, when that was last seen to be this claim. 0 if it was another."""
         self._election, self._claim, self._deadline = election, claim, deadline
         self._seconds = self._granted = lease_seconds(deadline)
         self._lease = 0
@@ -96,6 +98,7 @@ class Lease:
         stored = leadership.claim
         lapsed = stored is None or stored.generation != self._claim.generation
         self.lapsed |= lapsed
+        self.revision = 0 if lapsed else leadership.revision
         self.doubts += bool(stored and stored.doubted)
         current = self._current_claim()
         if self._renew_lease():

@@ -15,6 +15,13 @@ _SILENT = 0.4
 """Deadlines after which a silent relay is replaced."""
 _GROWING = 0.04
 """Deadlines between two reviews, while starting hosts may be waiting for more relays."""
+_EXCHANGE = 24
+"""Deadlines between two exchanges of a relay. Each makes the hosts of two relays move."""
+
+
+def _lot(host: str) -> int:
+    """Relays are chosen by hash and not by name, so that the loss of one rack takes few."""
+    return zlib.crc32(host.encode())
 
 
 class Relays:
@@ -29,6 +36,7 @@ class Relays:
         self._listed: dict[str, str] = {}
         """The address of each host's relay, which a host no longer reports once it is stopping."""
         self._fan_in, self._deadline, self._reviewed_at = fan_in, deadline, 0.0
+        self._exchanged_at = 0.0
 
     def is_growing(self, now: float) -> bool:
         """Whether a review is due before the usual one."""
@@ -56,18 +64,28 @@ class Relays:
         turns = max(wanted, 1) if len(hosts) + coming > FEW_HOSTS else 1
         if self._awaits_hosts:  # The first few hosts do not show how many workers the others have.
             turns = max(turns, self.table.turns)
+        # A large run's next coordinator will be on a host without workers, which needs all of its core for that.
+        free = [name for name in able.keys() - self.appointed if turns == 1 or hosts[name][0].workers]
         if (lacking := wanted - len(self.appointed) - len(self._inherited)) > 0:
-            # A large run's next coordinator will be on a host without workers, which needs all of its core for that.
-            free = [name for name in able.keys() - self.appointed if turns == 1 or hosts[name][0].workers]
-            # Chosen by hash and not by name, so that the loss of one rack takes few relays.
-            others = sorted(free, key=lambda name: (not able[name], zlib.crc32(name.encode())))
-            self.appointed.update(others[:lacking])
+            self.appointed.update(sorted(free, key=lambda name: (not able[name], _lot(name)))[:lacking])
+        elif turns > 1 and now - self._exchanged_at > _EXCHANGE * self._deadline:
+            self._exchanged_at = now
+            self._exchange_one(free)
+            running = {name: at for name, at in running.items() if name in self.appointed}
         # Stopping relays stay until others run, so that not every host reconnects during a last checkpoint.
         if len(running) < wanted:
             running |= {name: at for name, at in self._listed.items() if name in hosts and hosts[name][1] > cutoff}
         self._listed = running
         relays = tuple(sorted({*running.values()} | self._inherited))
         self.table = self.table.changed(relays=relays, turns=turns)
+
+    def _exchange_one(self, free: Sequence[str]) -> None:
+        """The first relays are the first hosts, which may all be in one rack. So half of them give way in time."""
+        drawn = sorted([*self.appointed, *free], key=_lot)[: len(self.appointed)]
+        missing = [name for name in drawn if name not in self.appointed]
+        if 2 * len(missing) > len(drawn):
+            self.appointed.remove(max(self.appointed, key=_lot))
+            self.appointed.add(missing[0])
 
     def _wanted(self, hosts: Sequence[HostHeartbeat], coming: int) -> int:
         working = [host.workers for host in hosts if host.workers]

@@ -61,6 +61,10 @@ class Subscribers:
         """The hosts that a count of the starting ones leaves out from now on. Any thread may call this."""
         return sum(not host.heartbeat.is_starting for host in list(self._hosts.values()))
 
+    def invite(self, host: str, revision: int) -> None:
+        after = SequenceNumber(self._generation, self._count)
+        self._send(self._hosts[host].route, EventBatch(after, (), hosts=self.size, time=self.time, take_over=revision))
+
     def tell_to_leave(self, hosts: Collection[str]) -> None:
         after = SequenceNumber(self._generation, self._count)
         batch = EventBatch(after, (), hosts=self.size, time=self.time, must_leave=True)
@@ -70,8 +74,14 @@ class Subscribers:
     def publish(self, event: Event) -> None:
         self._unsent.append(replace(event, examples=None) if isinstance(event, Stepped) else event)
 
-    def flush(self, now: float, at_once: bool = False, news: Callable[[], Watch | None] = lambda: None) -> None:
-        """Hosts get `news` together with the events, so that none shows an eviction that its table lacks."""
+    def flush(
+        self,
+        now: float,
+        at_once: bool = False,
+        news: Callable[[], Watch | None] = lambda: None,
+        keepers: Container[str] = (),
+    ) -> None:
+        """The `keepers` get `news` together with the events, so that none shows an eviction that its table lacks."""
         if now < self._due and not at_once:
             return
         if not ((watch := news()) or self._unsent):
@@ -82,11 +92,11 @@ class Subscribers:
         self._backlog += self._unsent
         self._count += len(self._unsent)
         self._unsent, self._due = [], now + _BATCH_SECONDS * timeout_scale(self.size) * (self.size > _UNBATCHED_HOSTS)
-        for host in self._hosts.values():
-            if host.heartbeat.watcher_address:
+        for name, host in self._hosts.items():
+            if name in keepers:
                 self._send(host.route, with_news)
-        for host in self._hosts.values():  # In a loop of their own, so that each batch is encoded once.
-            if batch.events and not host.heartbeat.watcher_address:
+        for name, host in self._hosts.items():  # In a loop of their own, so that each batch is encoded once.
+            if batch.events and name not in keepers:
                 self._send(host.route, batch)
 
     def hear(

@@ -19,6 +19,11 @@ _REVIEW = 0.1
 _LATE = 0.2
 _REFRESH = 10
 """Between two tables for a host that is no watcher, if no worker comes or goes."""
+_PATHS_OPEN = 2
+"""By then every relay's host has connected to a new watcher."""
+
+_KEEPERS = 8
+"""In a run whose hosts take turns, only so many keep the whole table. Or the tables grow with its size squared."""
 
 
 @dataclass
@@ -28,12 +33,17 @@ class _Host:
     is_spare: bool = False
     """Whether it is in a large run and has no workers. Such a host wins the next election."""
     is_unheard: bool = False
+    appointed_at: float = math.inf
     told_at: float = -math.inf
     edition: object = None
 
 
 class Watchers:
     def __init__(self, own_host: str, deadline: float, membership: Membership, mandate: Mandate) -> None:
+        self.takes_turns = False
+        """Whether the run is too large for all hosts to connect to the coordinator."""
+        self.keepers: set[str] = set()
+        """The hosts that get the whole table. The watchers are among them."""
         self._own_host, self._deadline, self._membership, self._mandate = own_host, deadline, membership, mandate
         self._hosts: dict[str, _Host] = {}
         self._appointed: dict[str, str] = {}
@@ -53,6 +63,22 @@ class Watchers:
             self._appointed, self._has_inherited = heartbeat.watchers, True
             for name, address in heartbeat.watchers.items():
                 self._hosts.setdefault(name, _Host(address, heard_at=self._deadline, is_unheard=True))
+        has_room = not self.takes_turns or len(self.keepers) < _KEEPERS or heartbeat.host in self._appointed
+        if not host.address:
+            self.keepers.discard(heartbeat.host)
+        elif has_room:
+            self._add_keeper(heartbeat.host)
+
+    def _add_keeper(self, name: str) -> None:
+        if name not in self.keepers:
+            self.keepers.add(name)
+            self._hosts[name].told_at = -math.inf
+
+    def is_ready_spare(self, name: str) -> bool:
+        """Whether the host could take over from this coordinator, and spare a worker's core that load."""
+        host, own = self._hosts[name], self._hosts.get(self._own_host)
+        is_known = self._membership.now - host.appointed_at > _PATHS_OPEN * self._deadline
+        return host.is_spare and is_known and own is not None and not own.is_spare
 
     def review(self) -> None:
         if self._membership.is_large_run and self._membership.now - self._reviewed_at < _REVIEW * self._deadline:
@@ -64,14 +90,21 @@ class Watchers:
         for name in () if self._mandate.lacks_majority else silent:
             del self._hosts[name]
 
-        def rank(name: str) -> tuple[bool, bool, bool, int]:
+        def rank(name: str) -> tuple[bool, bool, bool, bool, int]:
             """By hash and not by name, so that one rack seldom has all three."""
             is_busy = not self._hosts[name].is_spare
             is_own = name == self._own_host and not self._misses_workers  # A successor would be on probation.
-            return is_own, is_busy, name not in self._appointed, zlib.crc32(name.encode())
+            return is_own, is_busy, name not in self._appointed, name not in self.keepers, zlib.crc32(name.encode())
 
         able = sorted([name for name, host in self._hosts.items() if host.address], key=rank)
         self._appointed = {name: self._hosts[name].address for name in able[: len(TURNS)]}
+        for name in able:
+            host = self._hosts[name]
+            host.appointed_at = min(host.appointed_at, self._membership.now) if name in self._appointed else math.inf
+        keepers = able[:_KEEPERS] if self.takes_turns else able
+        self.keepers.intersection_update(keepers)
+        for name in keepers:
+            self._add_keeper(name)
 
     def _is_lost(self, name: str) -> bool:
         """Whether an inherited watcher, which has not been heard yet, had workers and has none left."""
@@ -81,23 +114,22 @@ class Watchers:
         return name in map(m.host_of, table.gone) and name not in map(m.host_of, table.present)
 
     def news(self) -> m.Watch | None:
-        """For all the hosts that use no relay, if more than the times of the sightings has changed."""
+        """For the `keepers`, if more than the times of the sightings has changed."""
         if (edition := self._edition()) == self._broadcast:
             return None
         self._broadcast = edition
-        for host in self._hosts.values():
-            if host.address:
-                host.edition = edition
+        for name in self.keepers:
+            self._hosts[name].edition = edition
         return self._watch(self._membership.sightings.copy(self._membership.elapsed))
 
     def answer(self, heartbeat: m.HostHeartbeat) -> m.Watch | None:
-        """A host behind a relay hears only of its own workers, so that its costs do not grow with the run."""
+        """A host that is no keeper hears only of its own workers, so that its costs do not grow with the run."""
         membership, host, edition = self._membership, self._hosts[heartbeat.host], self._edition()
         is_current = host.edition == edition and membership.now - host.told_at < _REFRESH * self._deadline
         if is_current and heartbeat.host not in self._appointed and not heartbeat.sightings:
-            return self._summary() if host.address else None
+            return self._summary() if heartbeat.host in self.keepers else None
         host.edition, host.told_at = edition, membership.now
-        if host.address:
+        if heartbeat.host in self.keepers:
             return self._watch(membership.sightings.copy(membership.elapsed))
         own = membership.sightings.excerpt(membership.elapsed, heartbeat.pulse.silences)
         others = {name: address for name, address in self._appointed.items() if name != heartbeat.host}

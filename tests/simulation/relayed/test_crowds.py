@@ -11,6 +11,7 @@ from unbroken import events
 from unbroken.agent import routes
 from unbroken.agent.connections import AgentConnections
 from unbroken.comm import messages as m
+from unbroken.coordinator import relays
 from unbroken.coordinator.membership import Membership
 from unbroken.coordinator.rendezvous import FEW_HOSTS
 
@@ -71,6 +72,43 @@ def test_a_host_without_workers_succeeds_a_coordinator_that_crashes() -> None:
     crowd.lose([crowd.leader.home], quietly=False)
     crowd.until(lambda: len(crowd.run.leaders) == 2, within=0.1 * DEADLINE)
     assert not crowd.leader.home.size
+
+
+def test_a_host_without_workers_that_comes_late_takes_over(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(Membership, "is_large_run", True)
+    (crowd := Crowd(_HOSTS, fan_in=_FAN_IN, quota=16)).arrive(_HOSTS, seconds=1)
+    crowd.until_all_train(within=3 * DEADLINE)
+    crowd.lose(crowd.run.hosts[:2], quietly=False)  # Those without workers.
+    crowd.until_event(events.LaidOut)
+    crowd.declare("rival")
+    crowd.run.add_host(0)
+    crowd.until(lambda: crowd.leader.home is crowd.run.hosts[-1], within=5 * DEADLINE)
+    crowd.until_all_train(within=DEADLINE / 2)
+    crowd.wait(3 * DEADLINE)
+    assert len(crowd.run.leaders) == 3 and not crowd.evicted() and crowd.events(events.LaidOut)[-1].repaired
+
+
+def test_few_hosts_keep_the_whole_table_of_sightings() -> None:
+    crowd = _training()
+    crowd.lose([crowd.leader.home], quietly=False)
+    crowd.until(lambda: len(crowd.run.leaders) == 2)
+    crowd.until_all_train(within=2 * DEADLINE)
+    crowd.wait(DEADLINE / 2)
+    alive = [host for host in crowd.run.hosts if host.alive]
+    keepers = [host for host in alive if len(host.watcher.table.present) == _HOSTS]
+    assert len(keepers) == 8 < sum(host.connections.is_direct for host in alive)
+    assert sum(host.watcher.is_appointed for host in keepers) == 3
+
+
+def test_the_first_relays_may_all_be_lost_once_half_have_been_exchanged(monkeypatch: pytest.MonkeyPatch) -> None:
+    """They are the first hosts to arrive, which may well be one rack."""
+    crowd = _training()
+    rack = [host for host in crowd.run.hosts if host.connections.relaying]
+    monkeypatch.setattr(relays, "_EXCHANGE", 0.5)
+    crowd.wait(4 * DEADLINE)
+    crowd.lose(rack)
+    crowd.wait(2 * DEADLINE)
+    assert crowd.evicted() == {f"{host.name}-0-0" for host in rack} and len(crowd.run.leaders) == 1
 
 
 def test_a_host_that_reads_its_own_claim_before_it_hears_of_its_win_stays_with_its_coordinator() -> None:

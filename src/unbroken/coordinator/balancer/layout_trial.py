@@ -62,7 +62,7 @@ class LayoutTrial:
         return LayoutChange(present, statistics.median_low(self._utilizations), promise) if is_measured else None
 
     def bequest(self, present: Layout, proposal: Layout | None, promise: float) -> LayoutChange | None:
-        """For a step's decision. It has the trial that the `proposal` would begin, since no decision comes before that."""
+        """For a step's decision. A `proposal`'s trial is included, since the change precedes the next decision."""
         is_coming = proposal is not None and proposal.cuts != present.cuts
         if not (change := self._change_from(present, promise) if is_coming else self._change):
             return None
