@@ -95,3 +95,8 @@ Giving the last 2% one deadline together, and not one each, gained 2 to 3 s.
 - **Three late hosts idled for over 80 s,** since a lone newcomer did not pay for a quiesce within a minute, and the failover began that minute anew. Newcomers now wait only for other newcomers.
   Among 112 simulated hosts a lone one works after 1 to 2 steps, where it was 21. **The price** is a quiesce, 1.3 s on these hosts, that the next fault would sometimes have made anyway. This did not run on real hosts.
 - **A peer that refuses** is dialled after pauses that double up to a fifth of the deadline, where it was every 0.1 s.
+
+## Questions for the next large run
+
+1. On 64 hosts, beforehand: which of PyTorch's schedules is the fastest on this job? Only separate hosts price its messages.
+2. On 1,000 hosts, or the most on offer: do three starts hold, what share of the ideal is reached, and are 97% of it kept through ten faults?
