@@ -48,6 +48,7 @@ def _figures(own: dict[str, list[Record]], history: Sequence[events.Event], work
     figures = {key: record[key] for key in ("plan", "commit", "verified")}
     if run.seconds:  # Leave out the final kill of all hosts, which is not one of the plan's faults.
         origin = min((e.time for e in history if isinstance(e, events.Stepped) and e.step == run.warm_up), default=0)
+        origin = median(line["time"] for line in own["start"]) if run.from_the_start else origin
         history = [event for event in history if event.time < origin + run.seconds - 1]
     steps = {e.step: e for e in sorted(history, key=lambda e: -e.time) if isinstance(e, events.Stepped)}
     if len(steps) <= run.warm_up:

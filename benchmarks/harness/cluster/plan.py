@@ -35,6 +35,8 @@ class Run(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
     """The ideal's micro-batch size. By default each host searches for its fastest."""
     faults: tuple[Fault, ...] = ()
     """Without `hosts`, a `slow` hits a whole stage, an `eighth` hits random hosts, and most others one random host."""
+    from_the_start: bool = False
+    """Whether the times of faults, and `seconds`, count from the workers' commands instead."""
     seeds: tuple[int, ...] = ()
     """The seeds of storms, which run one after another with a mean of `gap` seconds between faults."""
     gap: float = 15.0

@@ -154,10 +154,12 @@ class Host:
             held.callback(_shorten, path := self._folder / f"errors-{self._index}.txt")
             agent = Agent(self._command(label, run), self._variables(run), held.enter_context(path.open("a")))
             held.callback(agent.kill)
-            time.sleep((_HEAD_START + len(self._addresses) // 100) * self._works)
+            head_start = _HEAD_START + len(self._addresses) // 100
+            start = time.time() + head_start
+            time.sleep(head_start * self._works)
             self._log(label, "start")
             agent.start()
-            self._inject_faults(label, run, agent)
+            self._inject_faults(label, run, agent, start if run.from_the_start else None)
             for _ in range(60):
                 time.sleep(0.1 * agent.running)
             usage = {"sockets": agent.sockets, "peak": agent.peak, "coordinator": agent.coordinator_load}
@@ -170,13 +172,13 @@ class Host:
             time.sleep(1)
         self._publish(label, "over", time.time())
 
-    def _inject_faults(self, label: str, run: Run, agent: Agent) -> None:
+    def _inject_faults(self, label: str, run: Run, agent: Agent, origin: float | None) -> None:
         """Injects and ends this host's faults until the run is over.
 
-        Fault times count from `origin`, the end of the warm-up. A host that missed that event, or whose agent is down,
-        reads the origin and the end of the run from etcd.
+        Fault times count from `origin`, by default the end of the warm-up. A host that missed that event, or whose
+        agent is down, reads the origin and the end of the run from etcd.
         """
-        waiting, origin = faults_of(run, self._setting.workers), None
+        waiting = faults_of(run, self._setting.workers)
         lasting: list[tuple[float, int, ExitStack]] = []
         step, moved, asked, number = 0, time.time() + _STALLED, 0.0, 0
         try:
