@@ -32,9 +32,13 @@ class Backlog:
         self._caught_up_at = min(self._caught_up_at, now) if is_behind else now
         self._is_behind = is_behind
 
+    def seconds(self, now: float) -> float:
+        """For how long messages have been left unread."""
+        return now - self._caught_up_at
+
     def is_being_read(self, now: float) -> bool:
         """Whether the check of the timeouts should wait."""
-        return self._is_behind and now - self._caught_up_at < _LONGEST * self._deadline
+        return self._is_behind and self.seconds(now) < _LONGEST * self._deadline
 
     def note_lag(self, now: float, lag: float) -> None:
         """Relays keep a backlog to themselves, and say for how long they wait. A report and its answer each wait so."""

@@ -65,7 +65,7 @@ class Dispatcher:
             coordinator.check_timeouts(unread=max(frozen, excused))
         else:
             coordinator.check_stop()
-            self._membership.withdraw_charges()
+            self._membership.withdraw_charges(unread=excused + self._backlog.seconds(now))
 
     def take_messages(self, now: float, most: int = _MESSAGES_PER_TURN) -> int:
         """Handles up to `most` waiting messages, and returns their number."""

@@ -489,18 +489,21 @@ class Membership:
         """When the worker could last have taken its command. A report that has waited in a backlog may predate that."""
         return record.heard_at - min(unread, self._age(record.report))
 
-    def withdraw_charges(self) -> None:
-        """Those of the workers that have taken their command, for a coordinator that is too busy for a review."""
+    def withdraw_charges(self, unread: float) -> None:
+        """For a coordinator that is too busy for a review. The answers to its command may be among the `unread`."""
         for worker in self.sightings.charges.keys() & self.live.keys() - self._cut_charges.keys():
-            if self._records[worker].lagging_since == math.inf:
+            if not self._seems_deaf(self._records[worker], unread):
                 del self.sightings.charges[worker]
+
+    def _seems_deaf(self, record: _Record, unread: float) -> bool:
+        return self._listened_at(record, unread) - record.lagging_since > _GAP * self._deadline
 
     def review_charges(self, unread: float) -> None:
         """Notes in the table which evictions are coming that the watchers could not foresee by themselves."""
         table = self.sightings
         charges = {worker: charge for worker, charge in table.charges.items() if worker in self.awaited}
         for worker, record in self._troubled().items():
-            if worker in self.live and self._listened_at(record, unread) - record.lagging_since > _GAP * self._deadline:
+            if worker in self.live and self._seems_deaf(record, unread):
                 charges[worker] = Charge(record.lagging_since + self.skipped, Reason.DEAF.value)
         table.charges = {w: charge for w, charge in (charges | self._cut_charges).items() if w in table.present}
         if self.now > self._deadline:

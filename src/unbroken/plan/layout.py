@@ -122,7 +122,8 @@ class Layout(msgspec.Struct, frozen=True):
     def owners(self, stage: int, reverse: bool = False) -> list[str]:
         """The worker of this stage that runs each micro-batch. `reverse` is as in `assign_micro_batches`."""
         ranks = assign_micro_batches(self.quotas[stage], self.pipelines, reverse)
-        return [self.dp_groups[stage][rank] for rank in ranks]
+        dp_group = self.dp_groups[stage]
+        return [dp_group[rank] for rank in ranks]
 
     def routes(self, count: int | None = None) -> Routes:
         """A step that is smaller than the quotas has their first `count` micro-batches."""
@@ -188,15 +189,18 @@ def assign_micro_batches(quotas: Sequence[int], pipelines: int, reverse: bool = 
     worker has only two or three neighbours in the next group, and keeps nearly the same ones when quotas change. In a
     bidirectional pipeline's `reverse` direction the order starts at its middle, so the group's halves swap.
     """
-    ranks = [-1] * sum(quotas)
-    takers = (rank for rank, quota in enumerate(quotas) for _ in range(quota))
-    order, start = _assignment_order(len(ranks), pipelines), len(ranks) // 2 * reverse
-    for micro_batch, rank in zip([*order[start:], *order[:start]], takers, strict=True):
-        ranks[micro_batch] = rank
-    return ranks
+    takers: list[int] = []
+    for rank, quota in enumerate(quotas):
+        takers += [rank] * quota
+    return [takers[place] for place in _places(len(takers), pipelines, reverse)]
 
 
-@lru_cache(maxsize=4)
-def _assignment_order(micro_batches: int, pipelines: int) -> list[int]:
-    """Lists micro-batches pipeline by pipeline. Multiples of the golden ratio spread any slice evenly over the step."""
-    return sorted(range(micro_batches), key=lambda m: (m % pipelines * GOLDEN % 1, m // pipelines * GOLDEN % 1))
+@lru_cache(maxsize=8)
+def _places(micro_batches: int, pipelines: int, reverse: bool) -> list[int]:
+    """Each micro-batch's place in an order that goes pipeline by pipeline.
+
+    Multiples of the golden ratio spread any slice of that order evenly over the step.
+    """
+    order = sorted(range(micro_batches), key=lambda m: (m % pipelines * GOLDEN % 1, m // pipelines * GOLDEN % 1))
+    start = micro_batches // 2 * reverse
+    return sorted(range(micro_batches), key=(order[start:] + order[:start]).__getitem__)
