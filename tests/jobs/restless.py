@@ -11,7 +11,6 @@ from typing import Any
 import traps
 
 from unbroken import Job
-from unbroken.worker import pipeline
 from unbroken.worker.attempt import Attempt
 from unbroken.worker.pipeline import StageRuntime
 
@@ -38,18 +37,13 @@ def _take_turns() -> None:
     StageRuntime.begin_step, Attempt.run = begin, pause
 
 
-def job(name: str, steps: int = 40, seed: int = 0, reroutes: bool = False, **arguments: object) -> Job:
-    """`name` is the path of the job file to wrap, relative to this folder.
-
-    A worker that `reroutes` seldom falls far enough behind to offload.
-    """
+def job(name: str, steps: int = 40, seed: int = 0, **arguments: object) -> Job:
+    """`name` is the path of the job file to wrap, relative to this folder."""
     path = Path(__file__).parent / name
     sys.path.append(str(path.parent))
     inner: Job = runpy.run_path(str(path))["job"](steps=steps, **arguments)
     if path.parent.name == "exact":  # The others obey traps already.
         traps.install(steps)
     _take_turns()
-    if not reroutes:
-        pipeline.adjacent_peers = lambda *_: []
     # The last micro-batch is a short one.
     return dataclasses.replace(inner, global_batch=_MICRO_BATCHES * inner.micro_batch - 1, seed=seed)

@@ -60,13 +60,6 @@ def _offload(kind: str, after: bool = False) -> Point:
     return Point("unbroken.worker.pipeline:StageRuntime", "_run_pass", when, after)
 
 
-def _rerouted(kind: str) -> Point:
-    def when(_: object, one: Any, __: object, ___: object, router: Any, *____: object) -> bool:
-        return one.kind.name == kind and one[:2] in router.offloads.rerouted_from
-
-    return Point("unbroken.worker.pipeline:StageRuntime", "_run_pass", when, after=True)
-
-
 def _offload_entry(_: object, __: object, one: Any, attempt: Any) -> tuple[object, ...]:
     return "hand", attempt.step.number, attempt._layout.chunks[one.chunk].start, one.micro_batch
 
@@ -85,9 +78,6 @@ PHASES = {
     "handed": Point("unbroken.worker.router:Router", "send_load_reports", lambda router: router.awaited, after=True),
     "offload-backward": _offload("BACKWARD"),
     "offload-done": _offload("BACKWARD", after=True),
-    "rerouting": Point("unbroken.worker.router:Router", "_reroute", after=True),
-    "rerouted-forward": _rerouted("FORWARD"),
-    "rerouted-backward": _rerouted("BACKWARD"),
     "collecting-stats": Point("unbroken.numerics.step:Step", "stats"),
     "moving": Point("unbroken.numerics.step:Step", "move_to_new_scales", after=True),
     "evaluating": Point("unbroken.numerics.evaluation:Evaluation", "forward", lambda _, __, batch, *___: batch > 8),
@@ -125,8 +115,6 @@ _DIARY: dict[Point, Callable[..., tuple[object, ...]]] = {
     Point("unbroken.numerics.step:Step", "backward_weights"): lambda s, layers, m: ("half", s.number, layers[0], m),
     Point("unbroken.numerics.step:Step", "forget"): lambda s, layers, m: ("forget", s.number, layers[0], m),
     Point("unbroken.worker.router:Router", "_offload"): _offload_entry,
-    PHASES["rerouting"]: lambda router, _, one: ("reroute", router.seq.number, one.chunk),
-    PHASES["moving"]: lambda step: ("moving", step.number),
     PHASES["giving"]: lambda *_: ("give", 0),
     PHASES["keeping-up"]: lambda _, __, result, *___: ("update", result.step),
 }

@@ -15,7 +15,7 @@ from unbroken.numerics.step_result import StepStats
 from unbroken.plan import butterfly
 from unbroken.plan.costs import Costs
 from unbroken.plan.layout import Layout
-from unbroken.plan.offload import Offloader, adjacent_peers, offload_peers
+from unbroken.plan.offload import Offloader, offload_peers
 from unbroken.plan.pace import SpeedEstimator
 from unbroken.plan.schedule import Pass, PassKind, successor
 from unbroken.plan.scheduler import PassScheduler, Queues, pass_queues
@@ -76,8 +76,7 @@ class Host:
         self._busy_until = self._network_until = step.now
         self._scheduler, peers = PassScheduler(step.layout, queues), offload_peers(step.layout, name)
         capacity = step.costs.memory_budget(step.layout, self.stage, MEMORY, repairs=True).offloads
-        rerouting = adjacent_peers(step.layout, name), step.routes if step.layout.bidirectional else ()
-        self.offloads = Offloader(1, self._scheduler, pace, peers, capacity, *rerouting)
+        self.offloads = Offloader(1, self._scheduler, pace, peers, capacity)
         stand_in: Any = self
         reports, seq = LoadReports(stand_in, 0, peers), SequenceNumber(0, 1)
         self._router = Router(stand_in, stand_in, seq, step.routes, None, reports, self.offloads, stand_in)
@@ -154,7 +153,6 @@ class Host:
         parameters, router = sum(map(self._parameters, self._chunks)), self._router
         yield parameters * UPDATE_SECONDS
         not_started, in_progress = list(self._chunks), dict[Key, Reduction]()
-        router.send_load_reports()
         while not_started or in_progress or router.awaited:
             if router.has_offload_work():
                 router.do_offload_work(self)
@@ -178,7 +176,6 @@ class Host:
         cost = step.costs.chunk(chunk.start, chunk.stop)
         backward = cost.seconds - cost.forward
         work = (cost.forward, backward - split * cost.deferrable, cost.deferrable + SPLIT_COST * backward)[pass_.kind]
-        router.send_load_reports()
         router.take(pass_)
         yield work
         if following := successor(pass_, len(step.routes)):

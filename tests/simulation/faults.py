@@ -31,8 +31,7 @@ OFFLOAD_POINTS = (
     "offloaded forward",
     "offloaded backward",
     "offload result",
-    "rerouted forward",
-    "rerouted backward",
+    "offer made",
     "new quotas",
 )
 

@@ -29,7 +29,7 @@ from unbroken.coordinator.step_log import StepLog
 from unbroken.errors import Damaged
 from unbroken.numerics.step_result import combine_step_stats
 from unbroken.plan import layout
-from unbroken.plan.offload import LoadReport, Offloader
+from unbroken.plan.offload import Answer, LoadReport, Offer, Offloader
 from unbroken.plan.schedule import Pass, PassKind
 from unbroken.worker import protocol as worker_protocol
 from unbroken.worker.attempt import Attempt
@@ -228,12 +228,13 @@ def _send_outputs_again(real: Any, router: Router, one: Pass, inputs: Any, made_
     real(router, one, inputs, None if one.kind == PassKind.FORWARD else made_by)
 
 
-def _name_no_sender(real: Any, router: Router, receiver: str, one: Pass, inputs: Any, **_: bool) -> None:
-    real(router, receiver, one, inputs)
+def _hold_offers(real: Any, offloads: Offloader) -> Any:
+    return [(peer, report) for peer, report in real(offloads) if not isinstance(report, Answer) or report.moved]
 
 
 def _ignore_capacity(real: Any, offloads: Offloader, name: str, load_report: LoadReport) -> None:
-    real(offloads, name, msgspec.structs.replace(load_report, capacity=1000))
+    is_offer = isinstance(load_report, Offer)
+    real(offloads, name, msgspec.structs.replace(load_report, room=1000) if is_offer else load_report)
 
 
 def _all_learners(real: Any, tracker: CatchUpTracker, step: int) -> set[str]:
@@ -307,8 +308,6 @@ BUGS = {
     "an offload's result is not passed on": Bug(Router, "_offload", _await_no_result, "liveness", "kill_in_offload"),
     "an offload's outputs are sent again": Bug(Router, "send", _send_outputs_again, "memory", "kill_in_offload"),
     "a quiesce cuts an offload short": Bug(Router, "unfinished_offload", _nothing, "memory", "kill_in_offload"),
-    "a rerouted micro-batch's gradient goes to its old owner": Bug(
-        Router, "_send", _name_no_sender, "liveness", "kill_in_offload"
-    ),
+    "a useless offer gets no answer": Bug(Offloader, "reports_to_send", _hold_offers, "liveness", "kill_in_offload"),
     "an offload ignores the peer's memory": Bug(Offloader, "receive", _ignore_capacity, "memory", "kill_in_offload"),
 }

@@ -73,15 +73,11 @@ _GOING_BACK_PATHS = (
     *(f"fault: {kind}" for kind in TARGETED[GOING_BACK]),
 )
 _CHUNK_PATHS = [
-    f"{how} in {name}, {chunk} chunk"
-    for how in ("offload", "reroute")
-    for name in get_args(Schedule)
-    for chunk in ("first", "inner", "last")
-    if (how, name) != ("reroute", "gpipe")
+    f"offload in {name}, {chunk} chunk" for name in get_args(Schedule) for chunk in ("first", "inner", "last")
 ]
 _TWO_WAY_PATHS = tuple(path for path in _CHUNK_PATHS if "two-way" in path)
 _OFFLOAD_PATHS = (
-    *("offload finished in a quiesce", "offload after a reroute", "reroute after a reroute"),
+    "offload finished in a quiesce",
     *(f"fault: {kind}" for kind in OFFLOADS),
     *(f"failpoint: {point}" for point in OFFLOAD_POINTS),
     *(path for path in _CHUNK_PATHS if path not in _TWO_WAY_PATHS),

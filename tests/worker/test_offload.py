@@ -1,4 +1,4 @@
-"""An offloaded or rerouted micro-batch counts once, whatever the layers are like and whoever dies meanwhile."""
+"""An offloaded micro-batch counts once, whatever the layers are like and whoever dies meanwhile."""
 
 from pathlib import Path
 
@@ -36,31 +36,11 @@ def test_offloads_change_no_bit(
         assert not run.all("evicted") and not any("computed again" in e["message"] for e in run.all("warning"))
 
 
-@pytest.mark.parametrize(("schedule", "exchange"), [("zb-h1", "torch"), ("zb-v", "zeromq")])
-def test_rerouting_changes_no_bit(tmp_path: Path, schedule: str, exchange: str) -> None:
-    with restless(tmp_path, 3, schedule, exchange, name="exact/text.py", chance=True, reroutes=True) as trial:
-        run = trial.run(6)
-        eventually(lambda: len({e.details[0] for e in trial.diary("reroute")}) >= 3, "rerouting in three chunks")
-        trial.finish(run)
-        assert not run.all("evicted") and not any("computed again" in e["message"] for e in run.all("warning"))
-
-
-_OFFLOAD_PHASES = "handed", "offload-backward", "offload-done"
-
-
-@pytest.mark.parametrize(
-    ("schedule", "phases"),
-    [
-        ("gpipe", _OFFLOAD_PHASES),
-        ("zb-v", _OFFLOAD_PHASES),
-        ("zb-h1", ("rerouting", "rerouted-forward", "rerouted-backward")),
-    ],
-    ids=["gpipe", "zb-v", "rerouted"],
-)
-def test_the_giver_or_the_taker_dies_in_an_offload(tmp_path: Path, schedule: str, phases: tuple[str, ...]) -> None:
-    with restless(tmp_path, 2, schedule, "zeromq", name="varied.py", steps=80, reroutes="rerouting" in phases) as trial:
+@pytest.mark.parametrize("schedule", ["gpipe", "zb-v"])
+def test_the_giver_or_the_taker_dies_in_an_offload(tmp_path: Path, schedule: str) -> None:
+    with restless(tmp_path, 2, schedule, "zeromq", name="varied.py", steps=80) as trial:
         run = trial.run(4)
-        for phase in phases:
+        for phase in ("handed", "offload-backward", "offload-done"):
             repaired = False
             while not repaired:  # With so slow a survivor, starting afresh is sometimes as quick.
                 before = settled(run, 4)

@@ -11,8 +11,7 @@ from typing import Generic, NamedTuple, TypeVar
 import numpy
 from numpy.typing import NDArray
 
-from unbroken.plan.layout import BESIDE, Layout
-from unbroken.plan.offload import offload_peers
+from unbroken.plan.layout import Layout
 from unbroken.plan.schedule import TRAITS
 from unbroken.preflight.profile import Cost, JobProfile, LayerProfile
 
@@ -56,7 +55,7 @@ class MemoryBudget(NamedTuple):
     repairs: bool
     """Whether the worker keeps what it needs to resume a step after another worker has failed."""
     offloads: int
-    """How many offloaded micro-batches the worker may accept from each peer replica in a step."""
+    """How many offloaded micro-batches the worker may accept in a step."""
     free_bytes: int
 
 
@@ -241,9 +240,7 @@ class Costs:
         free -= repairs * self.repair_memory(layout, stage)
         # One offloaded micro-batch runs at a time. The others hold their messages: before running, or for a repair.
         running = int(max(self.chunk(chunk.start, chunk.stop).activations for chunk in chunks))
-        # No rank has a longer row than rank 0, which lacks only the adjacent peers on one side.
-        most_peers = len(offload_peers(layout, layout.dp_groups[stage][0])) + BESIDE
-        messages = most_peers * max(self.bytes_at_cut[c.start] + self.bytes_at_cut[c.stop] for c in chunks) + 1
+        messages = max(self.bytes_at_cut[chunk.start] + self.bytes_at_cut[chunk.stop] for chunk in chunks) + 1
         offloads = min(max(free - running, 0) // 2 // messages, max(layout.quotas[stage]))
         return MemoryBudget(repairs, offloads, free - (running + offloads * messages if offloads else 0))
 

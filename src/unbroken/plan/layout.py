@@ -16,7 +16,7 @@ Quotas = tuple[tuple[int, ...], ...]
 
 GOLDEN = (5**0.5 - 1) / 2
 BESIDE = 1
-"""How many ranks a micro-batch may stray from its route, by new quotas or by being rerouted within a step."""
+"""How many ranks a micro-batch may stray from its route, by new quotas, without needing a new connection."""
 
 
 class LayoutConfig(msgspec.Struct, frozen=True):

@@ -1,18 +1,18 @@
-"""Work stealing within a step: a worker that has fallen behind moves micro-batches to a peer replica that is ahead.
+"""Work stealing within a step: a worker that has fallen behind offloads micro-batches to a peer replica that is ahead.
 
-The unit is one micro-batch in one model chunk, and it can move at two moments:
+The unit is one micro-batch in one model chunk, once it needs no further message. The owner discards its forward pass,
+as if that had been lost, and the helper runs both passes, as in a repair. Three messages arrange that:
 
-- **Rerouted,** when its input has arrived. That wastes no work. The peer takes the owner's place between the
-  neighbouring stages, so it must be of an adjacent rank, to which those stages are connected anyway.
-- **Offloaded,** when its output's gradient has arrived too. The owner discards its forward pass, as if that had been
-  lost, and the peer runs both passes, as in a repair. The result goes back through the owner, so any peer will do.
+    request    A worker whose step is taking longer than usual tells its peers how much it has left.
+    offer      A peer that is ahead picks the worker that is furthest behind, and offers to help it.
+    answer     That worker hands over what pays, which may be nothing. It may wait for a micro-batch to become ready.
 
-journal/rerouting.md and journal/offloading.md have the designs that lost to this one.
+A helper has one offer open at a time, and makes it between two of its passes. So a host that stalls is not handed work
+by several peers that all believe it to be ahead. Its gradient sums are final only when its offer has been answered.
 
-Load reports cost processor time, so a worker sends none until its step is taking longer than usual. It then asks some
-peers for help. A peer that is ahead offers to take some chunks' micro-batches. The peer's gradient sums for those
-chunks are final only when the worker that asked has said that no more micro-batches will come. Each assumes that the
-other works as steadily as itself, so a worker reports again only when that has become wrong.
+Messages cost processor time, so a step in which nobody is late has none. Each worker assumes that the others work as
+steadily as itself, and a request is repeated only when that has become wrong. journal/work-stealing.md has the designs
+that lost to this one.
 """
 
 import math
@@ -23,197 +23,179 @@ from typing import NamedTuple
 import msgspec
 
 from unbroken.plan.butterfly import hops
-from unbroken.plan.layout import BESIDE, Layout, Routes
+from unbroken.plan.layout import Layout
 from unbroken.plan.pace import SpeedEstimator
-from unbroken.plan.schedule import TRAITS, Pass
+from unbroken.plan.schedule import Pass
 from unbroken.plan.scheduler import PassScheduler
 
-_OFFLOAD_IMBALANCE, _REROUTE_IMBALANCE = 1.3, 1.1
-"""A sender must have this many times its peer's work left, since speeds do not last. An offload also wastes a pass."""
-_OFFLOAD_MARGIN, _REROUTE_MARGIN = 1.4, 1.0
-"""The lead that remains must be this many times what the peer needs for the micro-batch."""
+_IMBALANCE = 1.15
+"""An owner must have this many times its helper's work left, since speeds do not last."""
+_MARGIN = 1.3
+"""The lead that remains must be this many times what the helper needs for the micro-batch."""
 _MIN_SECONDS = 0.02
 """A smaller gain is not worth a message."""
 _TOLERANCE = 0.25
-"""A helper reports again when its last report is off by this share of its work left. A worker that asks, by twice."""
+"""A request is repeated when the last one is too low by this share of the work left."""
 _LATE_FACTOR = 1.03
 """A worker asks for help if its passes will take this many times their usual time."""
-_PEERS_ASKED_AT_ONCE = 8
-
+_MOST_PEERS_ASKED = 8
 
 Arrived = Callable[[], Collection[Pass]]
 """Lists the passes whose inputs have arrived."""
 
 
-class LoadReport(msgspec.Struct, frozen=True, array_like=True):
-    """What a worker tells one peer replica. It serves as a request for help, an offer, and a notice of new work."""
-
+class Request(msgspec.Struct, frozen=True, array_like=True, tag=True):
     seq: int
     """The sequence number of the command that started the step."""
     seconds_left: float
-    """Of the passes that the worker has yet to run."""
-    micro_batch_seconds: float | None
-    """What the worker needs for one micro-batch in all of its chunks. None before its first pass."""
-    capacity: int
-    """How many micro-batches from each peer the worker has memory for, in this step."""
-    requested: frozenset[int]
-    """The chunks of which the worker may still move micro-batches to this peer."""
-    moved: tuple[tuple[int, int, bool], ...]
-    """What the worker has given this peer since its last report: the chunk, the micro-batch and `Move.is_reroute`."""
-    offered: frozenset[int]
-    """The chunks of which the worker accepts micro-batches from this peer."""
+    """Of the passes that the owner has yet to run. 0 if it has nothing left to hand over."""
+
+
+class Answer(Request, frozen=True):
+    """Closes an offer, and brings the request up to date."""
+
+    moved: tuple[tuple[int, int], ...] = ()
+    """The chunk and the micro-batch of each offload."""
+
+
+class Offer(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    seq: int
+    seconds_left: float
+    micro_batch_seconds: float
+    """What the helper needs for one micro-batch in all of its chunks."""
+    room: int
+    """How many micro-batches it still has memory for."""
+    chunks: frozenset[int]
+    """Those whose gradient sums it keeps open."""
+
+
+LoadReport = Request | Answer | Offer
 
 
 class Move(NamedTuple):
     peer: str
     pass_: Pass
     """The micro-batch's next pass."""
-    is_reroute: bool
-
-
-def adjacent_peers(layout: Layout, worker: str) -> list[str]:
-    """The peer replicas to which a worker may reroute. GPipe has memory for no further micro-batch in flight."""
-    if TRAITS[layout.schedule].forwards_first:
-        return []
-    dp_group = layout.dp_groups[layout.stage_of(worker)]
-    rank = dp_group.index(worker)
-    return [peer for peer in dp_group[max(rank - BESIDE, 0) : rank + BESIDE + 1] if peer != worker]
 
 
 def offload_peers(layout: Layout, worker: str) -> list[str]:
-    """The adjacent peer replicas, and those in the worker's row of the all-reduce, to which it is connected anyway."""
+    """The peer replicas in the worker's row of the all-reduce, to which it is connected anyway."""
     first_hop = hops(layout.dp_groups[layout.stage_of(worker)], worker, range(0))[:1]
-    row = {piece.peer for hop in first_hop for piece in (*hop.gives, *hop.takes)}
-    return sorted(row.union(adjacent_peers(layout, worker)))
-
-
-_NO_REPORT = LoadReport(0, math.inf, None, 0, frozenset(), (), frozenset())
+    return list(dict.fromkeys(piece.peer for hop in first_hop for piece in (*hop.gives, *hop.takes)))
 
 
 @dataclass
-class _Peer:
-    """What a worker knows about one peer replica in this step."""
+class _OpenOffer:
+    """An offer that this worker has yet to answer."""
 
-    heard: LoadReport = _NO_REPORT
-    sent: LoadReport = _NO_REPORT
-    """The peer's last report, and this worker's last report to the peer."""
-    heard_at: float = 0.0
-    sent_at: float = 0.0
-    """For how many seconds this worker's passes had run at those reports."""
-    is_asked: bool = False
-    # The micro-batches moved to the peer: their number, and those that no report has announced yet.
-    offloads: int = 0
-    unreported: tuple[tuple[int, int, bool], ...] = ()
-
-    def is_willing(self) -> bool:
-        return bool(self.heard.offered and self.heard.micro_batch_seconds and self.offloads < self.heard.capacity)
+    offer: Offer
+    ends_at: float
+    """When the helper should finish, with the micro-batches that are `moved` to it."""
+    moved: tuple[tuple[int, int], ...] = ()
 
 
 class Offloader:
-    """One worker's side of the offloading protocol for one step. It has no sockets or clocks."""
+    """One worker's side of the offloading protocol for one step. It has no sockets or clocks.
+
+    Times are counted in the seconds for which this worker's passes have run.
+    """
 
     def __init__(
-        self,
-        seq: int,
-        scheduler: PassScheduler,
-        speed: SpeedEstimator,
-        peers: Sequence[str],
-        capacity: int,
-        adjacent: Sequence[str] = (),
-        two_way_routes: Routes = (),
+        self, seq: int, scheduler: PassScheduler, speed: SpeedEstimator, peers: Sequence[str], capacity: int
     ) -> None:
-        """Each peer keeps to this worker's `capacity` by itself, since it may offload many times between reports.
-
-        Only the `adjacent` ones of the `peers` are rerouted to, and never the one that has the micro-batch in the other
-        direction of `two_way_routes`.
-        """
-        self.rerouted_from: dict[tuple[int, int], str] = {}
-        """For each (chunk, micro-batch) rerouted to this worker, the peer that it came from."""
-        self._adjacent, self._two_way_routes = adjacent, two_way_routes
-        self._backlog = scheduler.chunks_with_backlog()
-        """It only shrinks, since a peer's sums may be final once a chunk has left it."""
+        """`capacity` is how many offloaded micro-batches this worker has memory for."""
         self.senders: dict[tuple[int, int], str] = {}
         """For each (chunk, micro-batch) offloaded to this worker, the peer that it came from."""
+        self.has_news = False
+        """Whether a pass has ended that may have made a message due."""
         self._seq, self._scheduler, self._speed, self._capacity = seq, scheduler, speed, capacity
-        self._peers = {name: _Peer() for name in peers}
-        first = seq * _PEERS_ASKED_AT_ONCE % max(len(peers), 1)
-        self._not_asked = [name for name in (*peers[first:], *peers[:first]) if name not in adjacent]
-        self._adjacent_not_asked = adjacent
-        self._involved: dict[str, _Peer] = {}
-        """The peers that this worker has asked for help, or that have asked it."""
-        self._final_chunks: set[int] = set()
         self._quota_work = self._work_left = speed.work_left(scheduler)
         self._work_done = self._seconds = 0.0
+        # As an owner.
+        self._asked_peers = peers[:_MOST_PEERS_ASKED]
+        self._requested_until = -math.inf
+        """The end of this worker's passes, according to its last request."""
+        self._is_request_due = self._has_offloaded = False
+        self._offers: dict[str, _OpenOffer] = {}
+        # As a helper.
+        self._requests: dict[str, float] = {}
+        """When each peer that has asked for help should finish."""
+        self._refused_by: set[str] = set()
+        """The peers that have turned down an offer since this worker's last pass."""
+        self._offered_to: str | None = None
+        self._open_chunks = set(speed.chunks)
 
     def record(self, pass_: Pass, split: bool, seconds: float, arrived: Arrived) -> None:
-        """Notes a finished pass, and picks peers to ask for help if the step is running late."""
+        """Notes a finished pass, and decides whether to ask for help."""
         work = self._speed.record(pass_, split, seconds)
         self._work_done, self._work_left = self._work_done + work, self._work_left - work
         self._seconds += seconds
-        if self._adjacent_not_asked and self._is_late():
-            self._ask(self._adjacent_not_asked)
-            self._adjacent_not_asked = ()
-        if self._not_asked and self._needs_more_help() and self._scheduler.offloadable(arrived()):
-            self._ask(self._not_asked[:_PEERS_ASKED_AT_ONCE])
-            del self._not_asked[:_PEERS_ASKED_AT_ONCE]
+        if self._asked_peers and self._needs_more_help() and self._scheduler.offloadable(arrived()):
+            self._is_request_due = True
+        self._refused_by.clear()
+        self.has_news = bool(self._offers or self._requests or self._is_request_due)
 
-    def reports_to_send(self, is_last: bool = False) -> dict[str, LoadReport]:
-        """The load reports that are due now, by peer.
-
-        A request is withdrawn only from peers that answer it, unless this `is_last` and no answer will be read.
-        """
-        if not self._involved:
-            return {}
-        left, micro_batch_seconds = self._seconds_left(), self._speed.slowdown * self._speed.micro_batch_work or None
-        tolerance, reports = max(_TOLERANCE * left, self._chunk_seconds(), _MIN_SECONDS), {}
-        self._backlog &= self._scheduler.chunks_with_backlog()
-        for name, peer in self._involved.items():
-            request = self._backlog if peer.is_asked else _NO_REPORT.requested
-            offering = self._should_offer(name, left, tolerance)
-            requesting = peer.sent.requested if is_last else self._should_request(peer, request, left - 2 * tolerance)
-            if offering or requesting or peer.unreported:
-                offer = peer.sent.offered | (peer.heard.requested - self._final_chunks if offering else frozenset())
-                peer.sent = LoadReport(
-                    self._seq, left, micro_batch_seconds, self._capacity, request, peer.unreported, offer
-                )
-                reports[name], peer.unreported, peer.sent_at = peer.sent, (), self._seconds
+    def reports_to_send(self) -> list[tuple[str, LoadReport]]:
+        """The messages that are due now, each with its receiver. Call it when `choose` has no further move."""
+        reports: list[tuple[str, LoadReport]] = []
+        self.has_news, left = False, self._seconds_left()
+        if self._is_request_due:
+            self._is_request_due, self._requested_until = False, self._seconds + left
+            reports += [(peer, Request(self._seq, left)) for peer in self._asked_peers if peer not in self._offers]
+        for peer, one in list(self._offers.items()):
+            chunks = self._scheduler.unfinished_chunks()
+            if one.moved or all(self._gain(one, chunk) <= 0 for chunk in chunks):
+                del self._offers[peer]
+                self._requested_until = min(self._requested_until, self._seconds + left)
+                has_more = bool(chunks & one.offer.chunks)
+                reports.append((peer, Answer(self._seq, left if has_more else 0.0, one.moved)))
+        if owner := self._owner_to_help(left):
+            self._offered_to = owner
+            room, chunks = self._capacity - len(self.senders), frozenset(self._open_chunks)
+            reports.append((owner, Offer(self._seq, left, self._micro_batch_seconds(), room, chunks)))
         return reports
 
-    def receive(self, name: str, report: LoadReport) -> None:
-        """Takes in a peer's load report, and schedules the micro-batches that come with it."""
-        if report.seq == self._seq:
-            peer = self._involved[name] = self._peers[name]
-            peer.heard, peer.heard_at = report, self._seconds
-            for chunk, micro_batch, is_reroute in report.moved:
-                if is_reroute:
-                    self.rerouted_from[chunk, micro_batch] = name
-                    self._scheduler.add_rerouted(chunk, micro_batch)
-                else:
-                    self.senders[chunk, micro_batch] = name
-                    self._scheduler.add_offloaded(chunk, micro_batch)
+    def last_reports(self) -> list[tuple[str, LoadReport]]:
+        """Answers all offers in advance, for a worker that ends its step without having waited for its peers."""
+        has_asked = self._requested_until > -math.inf
+        return [(peer, Answer(self._seq, 0.0)) for peer in self._asked_peers if has_asked]
+
+    def receive(self, peer: str, report: LoadReport) -> None:
+        """Takes in a peer's message, and schedules the micro-batches that come with it."""
+        if report.seq != self._seq:
+            return
+        if isinstance(report, Offer):
+            self._offers[peer] = _OpenOffer(report, self._seconds + report.seconds_left)
+            return
+        self._requests[peer] = self._seconds + report.seconds_left
+        self._refused_by.discard(peer)
+        if isinstance(report, Answer) and peer == self._offered_to:
+            self._offered_to = None
+            for chunk, micro_batch in report.moved:
+                self.senders[chunk, micro_batch] = peer
+                self._scheduler.add_offloaded(chunk, micro_batch)
                 self._work_left += self._speed.chunk_work(chunk)
+            if not report.moved:
+                self._refused_by.add(peer)
 
     def choose(self, arrived: Arrived) -> Move | None:
-        """A micro-batch that is worth moving to a peer now."""
-        if not self._involved:
+        """A micro-batch that is worth offloading now."""
+        if not self._offers:
             return None
-        if leads := self._leads(self._adjacent, _REROUTE_IMBALANCE):
-            own = [pass_ for pass_ in self._scheduler.not_begun(arrived()) if pass_[:2] not in self.rerouted_from]
-            if move := self._best_move(own, leads, is_reroute=True):
-                return move
-        if leads := self._leads(self._involved, _OFFLOAD_IMBALANCE):
-            return self._best_move(self._scheduler.offloadable(arrived())[::-1], leads, is_reroute=False)
+        # A micro-batch that has not begun wastes no pass. Of the others, the least urgent can best afford the detour.
+        for pass_ in sorted(self._scheduler.offloadable(arrived())[::-1], key=lambda pass_: pass_.kind):
+            gain, peer = max((self._gain(one, pass_.chunk), peer) for peer, one in self._offers.items())
+            if gain > 0:
+                return Move(peer, pass_)
         return None
 
     def give(self, move: Move) -> None:
-        """The peer learns of the micro-batch from the next load report."""
-        name, pass_, is_reroute = move
+        """The peer learns of the micro-batch from the answer to its offer."""
+        one, pass_ = self._offers[move.peer], move.pass_
         self._scheduler.remove(pass_)
-        self._work_left, peer = self._speed.work_left(self._scheduler), self._peers[name]
-        peer_left = self._left_by_now(peer.heard, peer.heard_at) + self._seconds_on(name, pass_)
-        peer.heard, peer.heard_at = msgspec.structs.replace(peer.heard, seconds_left=peer_left), self._seconds
-        peer.offloads += 1
-        peer.unreported += ((pass_.chunk, pass_.micro_batch, is_reroute),)
+        self._work_left, self._has_offloaded = self._speed.work_left(self._scheduler), True
+        one.ends_at = max(one.ends_at, self._seconds) + self._seconds_on(one.offer, pass_.chunk)
+        one.moved += ((pass_.chunk, pass_.micro_batch),)
 
     def sender_of(self, pass_: Pass) -> str | None:
         """The peer on whose behalf this worker runs the pass. None for its own micro-batches."""
@@ -221,10 +203,9 @@ class Offloader:
 
     def has_finished(self, chunk: int) -> bool:
         """Whether the chunk's gradient sums are final: no pass is left, and no peer can still add one."""
-        done = chunk not in self._final_chunks and self._scheduler.has_finished(chunk)
-        if done and not any(chunk in peer.heard.requested & peer.sent.offered for peer in self._involved.values()):
-            self._final_chunks.add(chunk)
-        return chunk in self._final_chunks
+        if chunk in self._open_chunks and self._offered_to is None and self._scheduler.has_finished(chunk):
+            self._open_chunks.remove(chunk)
+        return chunk not in self._open_chunks
 
     def finish(self) -> float:
         """Ends the step. Returns the seconds that the worker's own quota took, or would have without offloading."""
@@ -234,82 +215,43 @@ class Offloader:
         before = self._speed.usual_seconds
         usual = (before + busy) / 2 if before else busy
         # The usual time of a worker that needed help does not rise, so it asks early in the next step too.
-        needed_help = any(peer.offloads for peer in self._involved.values())
-        self._speed.usual_seconds = min(usual, before or self._seconds) if needed_help else usual
+        self._speed.usual_seconds = min(usual, before or self._seconds) if self._has_offloaded else usual
         return busy
 
-    def _best_move(self, passes: Sequence[Pass], leads: dict[str, float], is_reroute: bool) -> Move | None:
-        """Considers only the first of the `passes` that some peer accepts."""
-        margin = _REROUTE_MARGIN if is_reroute else _OFFLOAD_MARGIN
-        for pass_ in passes:
-            is_two_way = is_reroute and self._two_way_routes
-            in_other_direction = self._two_way_routes[-1 - pass_.chunk][pass_.micro_batch] if is_two_way else None
-            gains = [
-                (lead - margin * self._seconds_on(name, pass_), name)
-                for name, lead in leads.items()
-                if pass_.chunk in self._peers[name].heard.offered & self._peers[name].sent.requested
-                if name != in_other_direction
-            ]
-            if gains:
-                gain, name = max(gains)
-                return Move(name, pass_, is_reroute) if gain > 0 else None
-        return None
-
-    def _ask(self, names: Sequence[str]) -> None:
-        for name in names:
-            peer = self._involved[name] = self._peers[name]
-            peer.is_asked = True
-
-    def _is_late(self) -> bool:
+    def _needs_more_help(self) -> bool:
+        """Whether this worker is late, and by more than its peers have been told."""
         speed, left = self._speed, self._seconds_left()
         if self._work_done < speed.min_progress * self._quota_work or left <= 2 * _MIN_SECONDS:
             return False
-        return self._seconds + left > _LATE_FACTOR * speed.usual_seconds + _MIN_SECONDS
+        tolerance = max(_TOLERANCE * left, speed.slowdown * speed.mean_chunk_work, _MIN_SECONDS)
+        expected = max(_LATE_FACTOR * speed.usual_seconds + _MIN_SECONDS, self._requested_until + tolerance)
+        return self._seconds + left > expected
 
-    def _needs_more_help(self) -> bool:
-        if not self._is_late():
-            return False
-        return max(self._leads(self._involved, _OFFLOAD_IMBALANCE).values(), default=0.0) <= self._chunk_seconds()
+    def _owner_to_help(self, left: float) -> str | None:
+        can_help = self._open_chunks and self._speed.slowdown and len(self.senders) < self._capacity
+        owners = [(ends_at, peer) for peer, ends_at in self._requests.items() if peer not in self._refused_by]
+        if self._offered_to or not (can_help and owners):
+            return None
+        ends_at, owner = max(owners)
+        cost = self._speed.slowdown * min(map(self._speed.chunk_work, self._open_chunks))
+        return owner if _gain(ends_at - self._seconds, left, cost) > 0 else None
 
-    def _should_request(self, peer: _Peer, request: frozenset[int], least_left: float) -> bool:
-        """Whether the peer must hear of this `request`: it is new, or frees a sum, or has become far more urgent."""
-        if request != peer.sent.requested and (
-            request - peer.sent.requested or (peer.sent.requested - request) & peer.heard.offered
-        ):
-            return True
-        return bool(request) and not peer.heard.offered and self._left_by_now(peer.sent, peer.sent_at) < least_left
-
-    def _should_offer(self, name: str, left: float, tolerance: float) -> bool:
-        """Whether a peer that has asked for help should get an offer, or a newer figure for the seconds `left`."""
-        peer, imbalance = self._peers[name], _REROUTE_IMBALANCE if name in self._adjacent else _OFFLOAD_IMBALANCE
-        if not (self._capacity and self._speed.slowdown) or peer.heard.requested <= self._final_chunks:
-            return False
-        if peer.sent.offered:
-            return abs(left - self._left_by_now(peer.sent, peer.sent_at)) > tolerance
-        return _lead(left, self._left_by_now(peer.heard, peer.heard_at), imbalance) > self._chunk_seconds()
-
-    def _leads(self, names: Collection[str], imbalance: float) -> dict[str, float]:
-        """For each of these peers that has offered help and is ahead, the seconds of work that it could take."""
-        left, leads = self._seconds_left(), {}
-        for name in names:
-            if (peer := self._peers[name]).is_willing():
-                leads[name] = _lead(self._left_by_now(peer.heard, peer.heard_at), left, imbalance)
-        return {name: lead for name, lead in leads.items() if lead > 0}
+    def _gain(self, one: _OpenOffer, chunk: int) -> float:
+        """Positive if this helper should get a further micro-batch of the chunk."""
+        if chunk not in one.offer.chunks or len(one.moved) >= one.offer.room:
+            return 0.0
+        return _gain(self._seconds_left(), max(one.ends_at - self._seconds, 0.0), self._seconds_on(one.offer, chunk))
 
     def _seconds_left(self) -> float:
         return self._speed.slowdown * max(self._work_left, 0.0)
 
-    def _left_by_now(self, report: LoadReport, reported_at: float) -> float:
-        return max(report.seconds_left - (self._seconds - reported_at), 0.0)
+    def _micro_batch_seconds(self) -> float:
+        return self._speed.slowdown * self._speed.micro_batch_work
 
-    def _chunk_seconds(self) -> float:
-        return self._speed.slowdown * self._speed.mean_chunk_work
-
-    def _seconds_on(self, name: str, pass_: Pass) -> float:
-        """What a peer would need for both passes of this micro-batch."""
-        share = self._speed.chunk_work(pass_.chunk) / self._speed.micro_batch_work
-        return share * (self._peers[name].heard.micro_batch_seconds or 0.0)
+    def _seconds_on(self, offer: Offer, chunk: int) -> float:
+        """What a helper would need for both passes of one micro-batch in this chunk."""
+        return offer.micro_batch_seconds * self._speed.chunk_work(chunk) / self._speed.micro_batch_work
 
 
-def _lead(helper_seconds_left: float, sender_seconds_left: float, imbalance: float) -> float:
-    return sender_seconds_left - imbalance * helper_seconds_left - _MIN_SECONDS
+def _gain(owner_seconds_left: float, helper_seconds_left: float, cost: float) -> float:
+    return owner_seconds_left - _IMBALANCE * helper_seconds_left - _MARGIN * cost - _MIN_SECONDS

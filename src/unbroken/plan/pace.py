@@ -24,6 +24,7 @@ class SpeedEstimator:
             if chunk.stage == stage:
                 costs = [(x.forward, x.backward, x.deferrable) for x in profile.layers[chunk.start : chunk.stop]]
                 self._work[index] = tuple(map(math.fsum, zip(*costs, strict=True)))
+        self.chunks = tuple(self._work)
         self.micro_batch_work = sum(map(self.chunk_work, self._work)) or 1e-9
         self.mean_chunk_work = self.micro_batch_work / len(self._work)
         forward_share = sum(work[PassKind.FORWARD] for work in self._work.values()) / self.micro_batch_work

@@ -1,11 +1,7 @@
-"""Routes activations and their gradients between passes, also when a micro-batch leaves its planned route.
+"""Routes activations and their gradients between passes, also when a micro-batch is offloaded to a peer replica.
 
-plan/offload.py decides when it does. Inputs always go to the planned owner first, who alone may pass them on. So each
-micro-batch has exactly one worker in each chunk, and no two workers ever need to agree on that.
-
-    rerouted     the helper sends straight to the neighbouring stages. Its activations carry its name, which tells
-                 the next stage where to return the gradient.
-    offloaded    the result returns through the owner, so the neighbouring stages need not know.
+plan/offload.py decides when it is. Inputs always go to the planned owner, who alone may pass them on, and the result
+returns through the owner. So each micro-batch counts once in each chunk, and the neighbouring stages need not know.
 """
 
 from collections import Counter
@@ -24,7 +20,7 @@ from unbroken.plan.offload import LoadReport, Offloader
 from unbroken.plan.schedule import Pass, PassKind
 from unbroken.worker.attempt import Attempt
 
-_LOAD_REPORT = msgspec.msgpack.Decoder(LoadReport)
+_LOAD_REPORT: msgspec.msgpack.Decoder[LoadReport] = msgspec.msgpack.Decoder(LoadReport)
 _KINDS = tuple(PassKind)
 _PassKeys = list[tuple[int, int, int, int]]
 
@@ -74,8 +70,6 @@ class Router:
         self._routes, self._repair, self._load_reports = routes, repair, load_reports
         self._offload_gradients: Tensors = ()
         """The inputs of the backward pass of the offloaded micro-batch that this worker is running."""
-        self._return_to: dict[Pass, str] = {}
-        """The previous stage's backward passes whose inputs must go to another worker than the planned one."""
 
     def __contains__(self, pass_: object) -> bool:
         return isinstance(pass_, Pass) and self._key(pass_) in self._transport
@@ -109,36 +103,32 @@ class Router:
                 return  # The owner sent these activations before it offloaded the micro-batch.
             receiver = owner
         if not self._done_before_repair(pass_):
-            is_rerouted = pass_.kind == PassKind.FORWARD and self._routes[pass_.chunk - 1][pass_.micro_batch] != me
-            self._send(receiver, pass_, inputs, return_here=is_rerouted)
+            self._send(receiver, pass_, inputs)
 
     def has_offload_work(self) -> bool:
         """Whether `do_offload_work` has anything to do."""
         arrived = self._load_reports.next_sender() is not None or any(map(self.__contains__, self.awaited))
-        return arrived or self.offloads.choose(self.arrived) is not None
+        return arrived or self.offloads.has_news or self.offloads.choose(self.arrived) is not None
 
     def do_offload_work(self, attempt: Attempt) -> None:
-        """Reads load reports, forwards the results of offloaded micro-batches, and moves one more if that pays."""
+        """Reads load reports, forwards the results of offloaded micro-batches, and offloads more if that pays."""
         while (peer := self._load_reports.next_sender()) is not None:
             self.offloads.receive(peer, self._load_reports.receive(peer, self._device))
         for pass_ in [pass_ for pass_ in self.awaited if pass_ in self]:
             self.awaited.remove(pass_)
             self.send(pass_, self._take(pass_))
-        if move := self.offloads.choose(self.arrived):
+        while move := self.offloads.choose(self.arrived):
             self.offloads.give(move)
-            if move.is_reroute:
-                self._reroute(move.peer, move.pass_)
-            else:
-                self._offload(move.peer, move.pass_, attempt)
+            self._offload(move.peer, move.pass_, attempt)
         self.send_load_reports()
 
     def send_load_reports(self) -> None:
-        for peer, report in self.offloads.reports_to_send().items():
+        for peer, report in self.offloads.reports_to_send():
             self._load_reports.send(peer, report)
 
     def withdraw_requests(self) -> None:
         """Ends a step in which an offer of help may still be on its way."""
-        for peer, report in self.offloads.reports_to_send(is_last=True).items():
+        for peer, report in self.offloads.last_reports():
             self._load_reports.send(peer, report)
 
     def unfinished_offload(self, done: Container[Pass]) -> tuple[Pass, Tensors] | None:
@@ -151,15 +141,6 @@ class Router:
                 return backward, self._offload_gradients
         return None
 
-    def _reroute(self, peer: str, forward: Pass) -> None:
-        if forward.chunk:  # The first chunk loads its own inputs.
-            inputs = self._take(forward)
-            # Two helpers in a row may have no connection, so their gradient comes back this way.
-            is_from_helper = _upstream(forward) in self._return_to
-            self._send(peer, forward, inputs, return_here=is_from_helper)
-            if is_from_helper:
-                self._await_result(forward)
-
     def _offload(self, peer: str, pass_: Pass, attempt: Attempt) -> None:
         """`pass_` is the micro-batch's next pass. If that is a backward pass, the peer redoes the forward pass too."""
         forward, inputs = pass_._replace(kind=PassKind.FORWARD), {pass_: self._take(pass_)}
@@ -168,16 +149,12 @@ class Router:
         for which, tensors in inputs.items():
             if which.chunk or which != forward:  # The first chunk loads its own inputs.
                 self._send(peer, which, tensors)
-        if pass_.chunk:
-            self._await_result(pass_)
-
-    def _await_result(self, moved: Pass) -> None:
-        upstream = _upstream(moved)
-        if not self._done_before_repair(upstream) and self._receiver(upstream) != self._transport.me:
+        upstream = Pass(pass_.chunk - 1, pass_.micro_batch, PassKind.BACKWARD)
+        if pass_.chunk and not self._done_before_repair(upstream) and self._receiver(upstream) != self._transport.me:
             self.awaited.add(upstream)
 
     def _receiver(self, pass_: Pass) -> str:
-        return self._return_to.get(pass_) or self._routes[pass_.chunk][pass_.micro_batch]
+        return self._routes[pass_.chunk][pass_.micro_batch]
 
     def _done_before_repair(self, pass_: Pass) -> bool:
         """Whether the pass was finished before the fault that this step repairs, and so needs no inputs."""
@@ -186,19 +163,10 @@ class Router:
     def _take(self, pass_: Pass) -> Tensors:
         if pass_.kind == PassKind.WEIGHTS or (pass_.kind, pass_.chunk) == (PassKind.FORWARD, 0):
             return ()
-        message = self._transport.take(self.seq.generation, self._key(pass_), self._device)
-        if message.note:
-            self._return_to[_upstream(pass_)] = message.note.decode()
-        return message.tensors
+        return self._transport.take(self.seq.generation, self._key(pass_), self._device).tensors
 
-    def _send(self, receiver: str, pass_: Pass, inputs: Tensors, return_here: bool = False) -> None:
-        note = self._transport.me.encode() if return_here else b""
-        self._backend.send(self.seq.generation, receiver, self._key(pass_), inputs, note)
+    def _send(self, receiver: str, pass_: Pass, inputs: Tensors) -> None:
+        self._backend.send(self.seq.generation, receiver, self._key(pass_), inputs)
 
     def _key(self, pass_: Pass) -> Key:
         return (self.seq.number, pass_.chunk, pass_.micro_batch, int(pass_.kind))
-
-
-def _upstream(pass_: Pass) -> Pass:
-    """The backward pass of the same micro-batch in the chunk before."""
-    return Pass(pass_.chunk - 1, pass_.micro_batch, PassKind.BACKWARD)

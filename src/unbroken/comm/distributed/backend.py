@@ -53,11 +53,8 @@ class TorchBackend(Backend):
         else:
             self.release()
 
-    def send(self, generation: int, peer: str, key: Key, tensors: Tensors = (), note: bytes = b"") -> None:
-        if note:  # These few are not worth a link of their own.
-            self._transport.send(generation, peer, key, tensors, note)
-        else:
-            self._p2p.send(generation, peer, key, tensors)
+    def send(self, generation: int, peer: str, key: Key, tensors: Tensors = ()) -> None:
+        self._p2p.send(generation, peer, key, tensors)
 
     def failure(self) -> str:
         for group in list(self._groups.each):
