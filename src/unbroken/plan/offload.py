@@ -183,7 +183,8 @@ class Offloader:
         if not self._offers:
             return None
         # A micro-batch that has not begun wastes no pass. Of the others, the least urgent can best afford the detour.
-        for pass_ in sorted(self._scheduler.offloadable(arrived())[::-1], key=lambda pass_: pass_.kind):
+        least_urgent_first = self._scheduler.offloadable(arrived())[::-1]
+        for pass_ in sorted(least_urgent_first, key=lambda pass_: pass_.kind):
             gain, peer = max((self._gain(one, pass_.chunk), peer) for peer, one in self._offers.items())
             if gain > 0:
                 return Move(peer, pass_)
