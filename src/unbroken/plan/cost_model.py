@@ -154,6 +154,11 @@ class CostModel:
             # With one chunk, a worker may run out of forward passes before its first gradient comes back.
             ahead = forwards[stage] / _REMOTE_BUBBLE_FACTOR * max(self._micro_batches / dp_group.size - 1, 0)
             starved = _STARVED_SHARE * max(round_trip - ahead, 0.0) if candidate.chunks_per_stage == 1 else 0.0
+            if self.is_bidirectional(candidate):
+                # While micro-batches travel from its first chunk to its second, and back, it has only the first's work.
+                away = sum(forwards[stage + 1 : -1 - stage]) + sum(backwards[stage + 1 : -1 - stage])
+                ahead = chunk_seconds[stage] * (self._micro_batches - dp_group.size) / dp_group.total_speed
+                starved = _STARVED_SHARE * max(away - max(ahead, 0.0) - deferred[stage], 0.0)
             finishes.append(fill + starved + passes[stage] + max(closing[stage], drain - deferred[stage]))
             # A small group needs several passes to give each worker of a large group its first micro-batch.
             following = max(other.size for other in dp_groups[stage:])

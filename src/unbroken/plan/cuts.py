@@ -17,6 +17,8 @@ from unbroken.plan.schedule import stage_of_chunk
 
 PLACES = 64
 """A deeper model is searched at only about this many places. The planner's local search then moves single cuts."""
+_TILT_MICRO_BATCHES, _STEEPEST_TILT = 0.35, 0.02
+"""A two-way group's workers should have this much less work than those of the group before, and at most this share."""
 
 
 class CutSearch:
@@ -133,6 +135,16 @@ def proportional_cuts(seconds: Floats, stage_speeds: Sequence[float], chunks_per
         nearest = bisect.bisect(midpoints, total * share / shares[-1])
         cuts.append(min(max(nearest, cuts[-1] + 1), len(seconds) - (len(shares) - chunk)))
     return (*cuts, len(seconds))
+
+
+def two_way_shares(groups: int, workers: int, micro_batches: int) -> list[float]:
+    """The relative capacity that each group of a bidirectional pipeline should have for its work.
+
+    A later group gets its first input later, and its last gradients have further to go. See journal/work-stealing.md.
+    """
+    quota = micro_batches * groups / workers
+    tilt = min(_TILT_MICRO_BATCHES / quota, _STEEPEST_TILT)
+    return [1 + tilt * group for group in range(groups)]
 
 
 def smallest_dp_group(workers: int, stages: int) -> int:

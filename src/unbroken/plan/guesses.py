@@ -12,7 +12,7 @@ from unbroken.plan import butterfly
 from unbroken.plan.candidate import CandidateLayout, WorkerSpec
 from unbroken.plan.cost_model import CostModel
 from unbroken.plan.costs import Costs
-from unbroken.plan.cuts import CutSearch, dp_group_sizes, proportional_cuts
+from unbroken.plan.cuts import CutSearch, dp_group_sizes, proportional_cuts, two_way_shares
 from unbroken.plan.layout import GOLDEN, LayoutConfig
 from unbroken.plan.objective import Objective
 from unbroken.plan.placement import Placement
@@ -171,7 +171,13 @@ class Guesses:
         for groups in range(max(fewest, math.ceil(least / 2)), too_many):
             if 2 * groups <= min(self._max_stages, len(workers)):
                 sizes = equal_sizes(len(workers), groups)
-                shapes = self._with_fitted_sizes([(proportional_cuts(self._layer_seconds, sizes, 2), sizes)], workers)
+                cuts = proportional_cuts(self._layer_seconds, sizes, 2)
+                if len(workers) > MANY_WORKERS and len({worker.site for worker in workers}) == 1:
+                    # Local search moves one worker at a time, which changes too little in so large a group.
+                    shares = two_way_shares(groups, len(workers), self._micro_batches)
+                    edges = proportional_cuts(numpy.ones(len(workers)), shares, 1)
+                    sizes = tuple(stop - start for start, stop in pairwise(edges))
+                shapes = self._with_fitted_sizes([(cuts, sizes)], workers)
                 yield from (s for s in shapes if self._traits.bidirectional or min(s[1]) >= _TWO_WAY_REPLICAS)
 
     def _is_lumpy(self) -> bool:

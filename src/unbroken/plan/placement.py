@@ -5,7 +5,7 @@ from collections.abc import Callable, Mapping, Sequence
 from itertools import chain, product
 
 from unbroken.plan.candidate import CandidateGroup, CandidateLayout, WorkerSpec, chunks_by_stage
-from unbroken.plan.cuts import smallest_dp_group
+from unbroken.plan.cuts import smallest_dp_group, two_way_shares
 from unbroken.plan.layout import Layout
 from unbroken.plan.objective import Objective
 from unbroken.plan.sites import seats_in_turn
@@ -33,6 +33,9 @@ class Placement:
         unplaced, stages = {worker.id: worker for worker in workers}, range(len(previous.dp_groups))
         dp_groups = [[unplaced.pop(w) for w in dp_group if w in unplaced] for dp_group in previous.dp_groups]
         work = [sum(self._profile.layers[index].seconds for index in previous.layers_of(stage)) for stage in stages]
+        if previous.bidirectional:
+            shares = two_way_shares(len(stages), len(workers), self._micro_batches)
+            work = [seconds * share for seconds, share in zip(work, shares, strict=True)]
         needed = [set(map(str, previous.layers_of(stage))) for stage in stages]
         speeds = [sum(worker.speed for worker in dp_group) for dp_group in dp_groups]
         needs = needs or [0.0] * len(stages)
