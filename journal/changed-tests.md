@@ -1822,3 +1822,13 @@ An independent reader, a model that wrote none of the changes, read every line t
 | Everything else | New cases, or names and signatures. As strict. |
 
 `test_tensors_stay_on_a_host_s_gpus…` failed once, since its last kill fell between the truncation and the writing of a worker's count of copied bytes. The job now replaces that file in one step. The test's own lines are unchanged, and no independent reader has seen this.
+
+## With the end of rerouting
+
+No independent reader has seen these yet. [work-stealing.md](work-stealing.md) has the change.
+
+| test | change |
+|---|---|
+| `test_rerouting_changes_no_bit`, the `rerouted` case of `test_the_giver_or_the_taker_dies_in_an_offload`, and the simulation's failpoints, required paths and planted bug for rerouting | Deleted with their mechanism. The offloading cases keep their workloads, and `restless.py` no longer has to switch rerouting off for them. |
+| The simulation's offloads | A new failpoint, `offer made`, and a new planted bug, an offer that gets no answer. The check of a helper's memory now counts all its offloads together, where it counted each peer's, and the planted bug for it alters the offer. |
+| `test_load_reports.py` | Written anew for the new messages. It keeps the case of an offer that comes too late. |

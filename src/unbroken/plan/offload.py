@@ -151,8 +151,8 @@ class Offloader:
                 reports.append((peer, Answer(self._seq, left if has_more else 0.0, one.moved)))
         if owner := self._owner_to_help(left):
             self._offered_to = owner
-            room, chunks = self._capacity - len(self.senders), frozenset(self._open_chunks)
-            reports.append((owner, Offer(self._seq, left, self._micro_batch_seconds(), room, chunks)))
+            room, pace = self._capacity - len(self.senders), self._speed.slowdown * self._speed.micro_batch_work
+            reports.append((owner, Offer(self._seq, left, pace, room, frozenset(self._open_chunks))))
         return reports
 
     def last_reports(self) -> list[tuple[str, LoadReport]]:
@@ -245,9 +245,6 @@ class Offloader:
 
     def _seconds_left(self) -> float:
         return self._speed.slowdown * max(self._work_left, 0.0)
-
-    def _micro_batch_seconds(self) -> float:
-        return self._speed.slowdown * self._speed.micro_batch_work
 
     def _seconds_on(self, offer: Offer, chunk: int) -> float:
         """What a helper would need for both passes of one micro-batch in this chunk."""
