@@ -1832,3 +1832,14 @@ No independent reader has seen these yet. [work-stealing.md](work-stealing.md) h
 | `test_rerouting_changes_no_bit`, the `rerouted` case of `test_the_giver_or_the_taker_dies_in_an_offload`, and the simulation's failpoints, required paths and planted bug for rerouting | Deleted with their mechanism. The offloading cases keep their workloads, and `restless.py` no longer has to switch rerouting off for them. |
 | The simulation's offloads | A new failpoint, `offer made`, and a new planted bug, an offer that gets no answer. The check of a helper's memory now counts all its offloads together, where it counted each peer's, and the planted bug for it alters the offer. |
 | `test_load_reports.py` | Written anew for the new messages. It keeps the case of an offer that comes too late. |
+
+## Shares of the earlier state, and the audits' lost witness
+
+No independent reader has seen these yet.
+
+| change | why |
+|---|---|
+| `test_three_parties_save_the_step_before_an_update_that_hangs_on_all[no warning sign]` | It is no longer expected to fail. Its body is unchanged. |
+| `test_all_stages_copy_their_state_only_if…` is now `test_each_layer_state_is_copied_only_once_unless_a_stage_has_two_parties` | It demanded no copy with three parties. It now demands exactly one of each layer state. |
+| `test_sound_hosts_end_a_pause_after_many_ties` | It became two tests of the same seed in `test_bad_machines.py`, one for each fix. |
+| `loses_a_witness` and `lost_a_witness` of the audits | Stricter. They excuse a restore only if the layer had three or more parties and one was left. The cluster's audit also goes by the layout of that update alone. |
