@@ -117,6 +117,17 @@ class _Message(msgspec.Struct, frozen=True, tag=True):
     pass
 
 
+class LayoutChange(msgspec.Struct, frozen=True):
+    """A change of layout that has yet to prove faster: see coordinator/balancer/layout_trial.py."""
+
+    previous: Layout
+    """In a message its workers have no names, and no quotas."""
+    utilization: float
+    """Of the previous layout."""
+    promise: float
+    """The fraction of a step that the change was predicted to save."""
+
+
 class Decision(msgspec.Struct, frozen=True, omit_defaults=True):
     """The commit of a step. Every worker that voted on the command `voted_seq` applies its gradients."""
 
@@ -137,6 +148,8 @@ class Decision(msgspec.Struct, frozen=True, omit_defaults=True):
     """A worker applies `result` only if it follows from this."""
     keeps_earlier: bool = False
     """Whether all workers copy their state before this update. One stage's copies alone would be no whole step."""
+    on_trial: LayoutChange | None = None
+    """For the next coordinator."""
 
     def event(self, digests: dict[str, Digests], time: float) -> Stepped:
         """The step's event, without its examples. `digests` are of the whole state after the update."""
@@ -999,6 +1012,8 @@ class HostHeartbeat(_Message, frozen=True, omit_defaults=True):
     """This and the next two are set only if the host may know something that the coordinator does not."""
     stamp: Stamp | None = None
     watchers: dict[str, str] = {}
+    has_excerpt: bool = False
+    """Whether `sightings` has only the host's own workers."""
     has_finished: bool = False
     """Whether the host has heard that the run has finished. Its workers then exit on purpose."""
     is_starting: bool = False
@@ -1063,6 +1078,8 @@ class EventBatch(_Message, frozen=True, omit_defaults=True):
     """The coordinator's, in an answer to a heartbeat."""
     must_leave: bool = False
     """Whether the user has ordered this host to stop, as after SIGTERM."""
+    take_over: int = 0
+    """If set, a host without workers may replace the claim that etcd has at this revision."""
 
 
 class Refusal(_Message, frozen=True):
