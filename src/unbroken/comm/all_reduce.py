@@ -20,7 +20,6 @@ import numpy
 import torch
 from numpy.typing import NDArray
 
-from unbroken import ablation
 from unbroken.comm import packing
 from unbroken.comm.messages import host_of
 from unbroken.comm.transport import Key, Transport
@@ -76,10 +75,6 @@ class AllReduce:
         self._is_nearby = len(set(map(host_of, self.members))) == 1
         ranges = segments(bucket.elements.numel(), len(self.members) * self._is_nearby, default_device().runs_ahead)
         self._hops = partial(hops, self.members, transport.me, places=places)
-        size = bucket.elements.numel()
-        count = max(-(-size // (len(self.members) * (96 << 10))), 1)
-        small = [range(size * n // count, size * (n + 1) // count) for n in range(count)]
-        self._small_segments = [(elements, self._hops(elements)) for elements in small]
         self._segments = [(elements, self._hops(elements)) for elements in ranges]
         """A large bucket is reduced in segments, each a range of its elements with this worker's hops for them."""
 
@@ -101,14 +96,11 @@ class AllReduce:
 
     def checksum(self) -> int:
         """What this member put into the last run, less what it summed. All members' add up to 0, modulo 2**64."""
-        return 0 if "hashes" in ablation.OFF else self._checksum
+        return self._checksum
 
     def _sum(self, seq: int) -> Iterator[Key]:
         """Within a host three segments are under way at once, so that members seldom have to wait."""
-        chosen = self._segments
-        if "lend" in ablation.OFF:  # Copies need slices a quarter as large.
-            chosen = self._small_segments
-        segments = [((seq, self.name, number), *segment) for number, segment in enumerate(chosen)]
+        segments = [((seq, self.name, number), *segment) for number, segment in enumerate(self._segments)]
         lead = int(self._is_nearby)
         for turn in range(-lead, len(segments) + lead):
             if turn + lead < len(segments):
@@ -158,8 +150,7 @@ class AllReduce:
             self._send((*key, "out", depth), hop.takes, bucket.totals, 0, bucket.total_type)
             if depth:
                 yield from self._gather(key, elements, route, depth)
-        if "hashes" not in ablation.OFF:
-            self._checksum -= bucket.summed_checksum(sums, totals, offset)
+        self._checksum -= bucket.summed_checksum(sums, totals, offset)
 
     def _gather(self, key: Key, elements: range, route: Sequence[Hop], depth: int = 0) -> Iterator[Key]:
         """Stores the totals of the slices that this worker gave away in one hop."""
@@ -175,7 +166,7 @@ class AllReduce:
         dtype = torch.int64 if lent.note.is_int64 else torch.float32
         read = totals if totals.dtype == dtype else torch.empty_like(totals, dtype=dtype)
         lent.loan.read(read.numpy())
-        self._checksum += "hashes" not in ablation.OFF and memory_hash(read, 0) != lent.note.hash
+        self._checksum += memory_hash(read, 0) != lent.note.hash
         if read is not totals:
             totals.copy_(read)
 
@@ -193,8 +184,8 @@ class AllReduce:
         transport, shared, key = self._transport, self.bucket.shared, (*key, self._transport.me)
         for (start, stop, remote), alike in groupby(pieces, lambda one: (*one[1:], transport.is_remote(one.peer))):
             values, peers = source[start - offset : stop - offset], [piece.peer for piece in alike]
-            if "lend" not in ablation.OFF and not remote and shared and (place := shared.place_of(values)):
-                hashed = memory_hash(values, 0) if "out" in key and "hashes" not in ablation.OFF else 0
+            if not remote and shared and (place := shared.place_of(values)):
+                hashed = memory_hash(values, 0) if "out" in key else 0
                 note = msgspec.msgpack.encode(_Note(self._amaxes, values.dtype == torch.int64, hashed))
                 peers = [peer for peer in peers if not transport.lend(self._generation, peer, key, place, note)]
             if peers:

@@ -13,7 +13,6 @@ import torch
 from torch import Tensor
 from torch.optim.adam import adam
 
-from unbroken import ablation
 from unbroken.device.gradient_sum import GradientReader
 from unbroken.device.host import memory_of
 from unbroken.numerics.digests import running_digest
@@ -55,7 +54,7 @@ class Sweep:
         gradient, counts = torch.empty_like(blocks[0][0]), self.updates.repeat(len(blocks[0])).unbind()
         for start, weights, mean, square, updates in zip(count(0, BLOCK), *blocks, counts):
             span = slice(4 * start, 4 * (start + BLOCK))
-            for memory, before, _ in () if "hashes" in ablation.OFF else hashes:
+            for memory, before, _ in hashes:
                 before.update(memory[span])
             if len(weights) < len(gradient):
                 gradient = gradient[: len(weights)]
@@ -66,7 +65,7 @@ class Sweep:
         self.updates.copy_(counts[0])
         known = self.layer_state.hashes
         for place, (_, before, after) in zip(self.places, hashes, strict=True):
-            self.found_a_change |= "hashes" not in ablation.OFF and known[place] != before.hexdigest()
+            self.found_a_change |= known[place] != before.hexdigest()
             known[place] = after.hexdigest()
 
 
