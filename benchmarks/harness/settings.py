@@ -42,6 +42,7 @@ SETTINGS = {
     "local-12": Setting("examples/gpt.py", _gpt(16, 128, 192, 4), workers=12, stages=4, save_every="10"),
     "local-30": Setting("examples/gpt.py", _gpt(20, 128, 480, 4), workers=30, stages=5, save_every="10"),
     "llama-12": Setting("benchmarks/jobs/llama.py", ("blocks=8", "width=512"), workers=12, stages=4, save_every="10"),
+    "smollm-3": Setting("benchmarks/jobs/smollm.py", ("batch=16", "published=False"), 3, stages=3, save_every="10"),
     "cluster-64": Setting("examples/gpt.py", _gpt(32, 1024, 256, 1), workers=64, stages=8, save_every="60s"),
     "short-64": Setting("examples/gpt.py", _gpt(24, 64, 768, 8, width=192), workers=64, stages=4, save_every="60s"),
     "cluster-512": Setting("examples/gpt.py", _gpt(32, 1024, 2048, 1), workers=512, stages=8, save_every="60s"),

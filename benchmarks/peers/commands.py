@@ -81,7 +81,7 @@ def commands(peer: Peer, config: PeerConfig, workers: int, address: str, separat
         return Commands(services, torchrun("run", workers, "peers.torchrun_worker", text))
     hosts, where = [], ["env", f"TORCHFT_LIGHTHOUSE=http://{address}:{lighthouse}"]
     for group in range(workers // stages):
-        program = ("peers.torchft_worker", text, group)
+        program = ("peers.torchft_worker", text, group, workers // stages * stages)
         if stages > 1:
             hosts += [[*where, *argv] for argv in torchrun(f"group{group}", stages, *program)]
         else:

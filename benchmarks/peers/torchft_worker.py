@@ -2,7 +2,9 @@
 
 import os
 import sys
+import time
 from datetime import timedelta
+from pathlib import Path
 
 import msgspec
 from torch import distributed
@@ -13,14 +15,16 @@ from peers.config import PeerConfig, report, report_ready
 from peers.stage import Stage
 
 
-def train(config: PeerConfig, group: int) -> None:
+def train(config: PeerConfig, group: int, workers: int) -> None:
     distributed.init_process_group("gloo", timeout=timedelta(seconds=4 * config.deadline))
     stage = Stage(config, distributed.new_group(timeout=timedelta(seconds=config.deadline)))
     checkpoints = Checkpoints(config, writers=list(range(config.stages)))
     done = checkpoints.restore(stage)
     manager = _manager(config, stage, group)
     manager.load_state_dict({"step": done, "batches_committed": 0})
-    report_ready(group * config.stages + distributed.get_rank())
+    place = group * config.stages + distributed.get_rank()
+    report_ready(place)
+    _await_first_start_of_all(config, place, workers)
     while manager.current_step() < stage.job.steps:
         manager.start_quorum()
         step, replica = manager.current_step() + 1, manager.participating_rank()
@@ -35,6 +39,15 @@ def train(config: PeerConfig, group: int) -> None:
             checkpoints.after(step, stage)
     checkpoints.wait()
     distributed.barrier()
+
+
+def _await_first_start_of_all(config: PeerConfig, place: int, workers: int) -> None:
+    """Otherwise the first group would take step 1 alone, and the clock would run while all others copy its state."""
+    started = Path(config.directory, "started")
+    started.mkdir(exist_ok=True)
+    (started / str(place)).touch()
+    while len(os.listdir(started)) < workers:
+        time.sleep(0.02)
 
 
 def _manager(config: PeerConfig, stage: Stage, group: int) -> Manager:
@@ -54,5 +67,5 @@ def _manager(config: PeerConfig, stage: Stage, group: int) -> Manager:
 
 
 if __name__ == "__main__":
-    train(msgspec.json.decode(sys.argv[1], type=PeerConfig), int(sys.argv[2]))
+    train(msgspec.json.decode(sys.argv[1], type=PeerConfig), *map(int, sys.argv[2:]))
     os._exit(0)  # torchft's threads would keep the process alive.

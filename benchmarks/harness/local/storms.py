@@ -75,7 +75,8 @@ def storm_unbroken(variant: Variant, setting: Setting, seed: int, flags: Namespa
     seconds = steps[-1]["time"] - steps[0]["time"]
     figures = _figures(timeline, seconds, len(injected), timeline.time_lost(join_times(layouts)))
     figures |= against_twin(steps, first_reports(control.result().events), injected, setting.workers) if control else {}
-    return figures | between_faults(steps, injected) | {"trained": mean_trained(run_log.events, 1)}
+    timed = [event for event in run_log.events if event["time"] <= steps[-1]["time"]]
+    return figures | between_faults(steps, injected) | {"trained": mean_trained(timed, 1)}
 
 
 def against_twin(
