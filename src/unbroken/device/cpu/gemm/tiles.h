@@ -8,7 +8,7 @@
 
 #define UNROLLED _Pragma("GCC unroll 16")
 
-enum { DEPTH = 256, PANEL = VECTORS * LANES, TALLEST = 8, LINE = 16, MOST_LINES = 32 };
+enum { DEPTH = 256, PANEL = VECTORS * LANES, TALLEST = 8 };
 typedef int Order __attribute__((vector_size(sizeof(Vector))));
 
 INLINE Size least(Size a, Size b) { return a < b ? a : b; }
@@ -47,19 +47,6 @@ static void pack(float *panels, Matrix b, Size depth, Size columns) {
         }
 }
 
-/* The part of b that will be packed next. Packing waits for memory and tiles do not, so each fetches a few lines. */
-typedef struct {
-    const float *run; /* The part consists of `runs` runs of `length` adjacent elements, which lie `stride` apart. */
-    Size runs, length, stride, done, lines_per_tile;
-} Ahead;
-
-INLINE void fetch_ahead(Ahead *ahead) {
-    for (Size line = 0; line < ahead->lines_per_tile && ahead->runs > 0; line++) {
-        _mm_prefetch(ahead->run + ahead->done, _MM_HINT_T1);
-        if ((ahead->done += LINE) >= ahead->length) ahead->run += ahead->stride, ahead->done = 0, ahead->runs--;
-    }
-}
-
 /* Computes one tile of c. `rows` and `vectors` are constants after inlining, so the sums stay in registers. */
 INLINE void tile(int rows, int vectors, const Gemm *p, Matrix a, Size j) {
     /* The next strip is fetched while this one is worked on. */
@@ -88,9 +75,8 @@ INLINE void tile(int rows, int vectors, const Gemm *p, Matrix a, Size j) {
         }
 }
 
-INLINE void strip(int rows, const Gemm *p, Matrix a, Ahead *ahead) {
+INLINE void strip(int rows, const Gemm *p, Matrix a) {
     for (Size j = 0; j < p->columns; j += PANEL) {
-        fetch_ahead(ahead);
         Size width = least(p->columns - j, PANEL);
         if (VECTORS > 2 && width > 3 * LANES) tile(rows, VECTORS, p, a, j);
         else if (VECTORS > 2 && width > 2 * LANES) tile(rows, VECTORS - 1, p, a, j);
@@ -100,7 +86,7 @@ INLINE void strip(int rows, const Gemm *p, Matrix a, Ahead *ahead) {
 }
 
 /* Computes strips of `rows` rows from the top, and removes them from `p`, until fewer rows are left. */
-INLINE void strips(int rows, Gemm *p, Ahead *ahead) {
+INLINE void strips(int rows, Gemm *p) {
     float copy[TALLEST * DEPTH];
     for (; p->rows >= rows; p->rows -= rows, p->a = from(p->a, rows, 0), p->c += rows * p->down) {
         Matrix a = p->a;
@@ -109,13 +95,13 @@ INLINE void strips(int rows, Gemm *p, Ahead *ahead) {
             for (Size k = 0; k < p->depth; k++) memcpy(copy + k * rows, a.at + k * a.across, rows * sizeof(float));
             a = (Matrix){copy, 1, rows};
         }
-        strip(rows, p, a, ahead);
+        strip(rows, p, a);
     }
 }
 
-static void all_strips(Gemm p, Ahead *ahead) {
-    if (2 * least(p.columns, PANEL) <= PANEL) strips(TALLEST, &p, ahead);
-    strips(6, &p, ahead), strips(4, &p, ahead), strips(2, &p, ahead), strips(1, &p, ahead);
+static void all_strips(Gemm p) {
+    if (2 * least(p.columns, PANEL) <= PANEL) strips(TALLEST, &p);
+    strips(6, &p), strips(4, &p), strips(2, &p), strips(1, &p);
 }
 
 /* How many columns of b are packed at a time. */
@@ -127,24 +113,12 @@ INLINE Gemm part(Gemm g, float *panels, Size k, Size j) {
                   g.rows, least(DEPTH, g.depth - k), least(packed_columns(g), g.columns - j)};
 }
 
-/* For the part that follows the one at row k and column j, of which so many `rows` are computed. */
-INLINE Ahead after_part(Gemm g, Size k, Size j, Size rows) {
-    Size tiles = (rows / 6 + 1) * ((least(packed_columns(g), g.columns - j) + PANEL - 1) / PANEL);
-    if ((k += DEPTH) >= g.depth) k = 0, j += packed_columns(g);
-    if (j >= g.columns) return (Ahead){0};
-    Size depth = least(DEPTH, g.depth - k), columns = least(packed_columns(g), g.columns - j);
-    Size lines = least(depth * columns / LINE / tiles + 1, MOST_LINES);
-    if (g.b.across == 1) return (Ahead){from(g.b, k, j).at, depth, columns, g.b.down, 0, lines};
-    return (Ahead){from(g.b, k, j).at, columns, depth, g.b.across, 0, lines};
-}
-
 /* `panels` has room for ROOM elements. */
 static void multiply_whole(Gemm g, float *panels) {
     for (Size j = 0; j < g.columns; j += packed_columns(g))
         for (Size k = 0; k < g.depth; k += DEPTH) {
             Gemm p = part(g, panels, k, j);
             pack(panels, from(g.b, k, j), p.depth, p.columns);
-            Ahead ahead = after_part(g, k, j, g.rows);
-            all_strips(p, &ahead);
+            all_strips(p);
         }
 }

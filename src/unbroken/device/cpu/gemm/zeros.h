@@ -35,17 +35,16 @@ INLINE int is_zero(const float *at, Size count) {
 }
 
 /* The idle tokens are rows of a. Returns whether c is the whole product. */
-NOT_INLINED int skip_rows(Gemm g, float *panels, const char *is_idle, Size idle) {
+NOT_INLINED int skip_rows(Gemm g, float *panels, const char *is_idle) {
     for (Size j = 0; j < g.columns; j += packed_columns(g))
         for (Size k = 0; k < g.depth; k += DEPTH) {
             Gemm p = part(g, panels, k, j);
-            Ahead ahead = after_part(g, k, j, g.rows - idle);
             pack(panels, from(g.b, k, j), p.depth, p.columns);
             for (Size first = 0, end = 0; first < g.rows; first = ++end) {
                 while (end < g.rows && !is_idle[end]) end++;
                 Gemm run = p;
                 run.a = from(p.a, first, 0), run.c += first * g.down, run.rows = end - first;
-                if (run.rows) all_strips(run, &ahead);
+                if (run.rows) all_strips(run);
             }
         }
     Size busy = 0;
@@ -60,7 +59,7 @@ INLINE void strips_of_kept(int rows, Gemm *p, const Size *kept) {
     float copy[TALLEST * DEPTH];
     for (; p->rows >= rows; p->rows -= rows, p->a = from(p->a, rows, 0), p->c += rows * p->down) {
         for (Size k = 0; k < p->depth; k++) memcpy(copy + k * rows, from(p->a, 0, kept[k]).at, rows * sizeof(float));
-        strip(rows, p, (Matrix){copy, 1, rows}, &(Ahead){0});
+        strip(rows, p, (Matrix){copy, 1, rows});
     }
 }
 
@@ -103,7 +102,7 @@ NOT_INLINED int multiply_without_zeros(Gemm g, float *panels) {
     for (Size t = 0; t < tokens; t++)
         idle += is_idle[t] = are_rows ? is_zero(from(g.a, t, 0).at, g.depth) : is_zero(from(g.a, 0, t).at, g.rows);
     if (ONE_IN * idle < tokens || idle == tokens) return 0;
-    return are_rows ? skip_rows(g, panels, is_idle, idle) : skip_terms_if_exact(g, panels, is_idle);
+    return are_rows ? skip_rows(g, panels, is_idle) : skip_terms_if_exact(g, panels, is_idle);
 }
 
 void MULTIPLY(Gemm gemm) {
