@@ -10,6 +10,7 @@ import pytest
 from hypothesis import assume, example, given, settings
 from hypothesis import strategies as st
 
+from tests.plan.modelled_run import gpt
 from tests.plan.timeline import timeline
 from unbroken.comm.messages import Inventory, Peer, Progress, RecentHistory, Report, SequenceNumber, StateHashes
 from unbroken.comm.settings import Cadence
@@ -429,6 +430,15 @@ def test_noise_in_the_head_s_time_does_not_rule_out_a_two_way_layout(head: float
     profile = _with_a_large_tied_head()
     profile = msgspec.structs.replace(profile, layers=(*profile.layers[:-1], profile.layers[-1].scaled(head)))
     assert Planner(profile, LayoutConfig(4)).plan([WorkerSpec(str(n), 1 << 40) for n in range(12)]).layout.bidirectional
+
+
+@pytest.mark.parametrize("block_seconds", [0.006, 0.012, 0.024])
+def test_hosts_that_share_a_machine_get_the_wide_groups_of_a_two_way_layout(block_seconds: float) -> None:
+    """One host's workers do not, since they seldom fail alone, and a V takes less memory."""
+    profile = gpt(16, 128, 512, 48, (0.33 * block_seconds, 0.67 * block_seconds, 0.22 * block_seconds))
+    planner = Planner(profile, LayoutConfig(4))
+    assert planner.plan([WorkerSpec(str(n), 1 << 40, host_name=str(n)) for n in range(12)]).layout.bidirectional
+    assert not planner.plan([WorkerSpec(str(n), 1 << 40) for n in range(12)]).layout.bidirectional
 
 
 def test_on_one_machine_large_activations_rule_out_a_two_way_layout() -> None:

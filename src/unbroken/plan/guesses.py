@@ -154,14 +154,13 @@ class Guesses:
     def _two_way_guesses(self, workers: Sequence[WorkerSpec]) -> Iterator[_Shape]:
         """Bidirectional pipelines. They have fewer messages and wider groups than a V, but need more memory.
 
-        So `auto` tries them only between hosts, or if one layer takes more than a stage's share of the time, and the
-        groups would be too narrow to make up for that.
+        So on one machine `auto` tries them only if a V's narrow groups could not even out their load: because one layer
+        takes more than a stage's share of the time, or because the workers are on hosts that stall and die one by one.
         """
         least = self._config.stages
         is_narrow = len(workers) < _TWO_WAY_REPLICAS * least
-        suits_one_machine = (
-            self._is_lumpy() and is_narrow and max(self._costs.bytes_at_cut) <= _LARGEST_LOCAL_TWO_WAY_MESSAGE
-        )
+        is_uneven = self._is_lumpy() or len({worker.host_name for worker in workers}) > 1
+        suits_one_machine = is_uneven and is_narrow and max(self._costs.bytes_at_cut) <= _LARGEST_LOCAL_TWO_WAY_MESSAGE
         if self._traits.bidirectional:
             fewest, too_many = 1, 2 * (self.least_stages(min(worker.memory for worker in workers)) or least)
         elif self._config.schedule == "auto" and (count_hosts(workers) > 1 or suits_one_machine):
