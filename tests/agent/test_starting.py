@@ -129,8 +129,10 @@ def job(seed):
 """
 
 
-@pytest.mark.parametrize("kind", ["slow", "unlike"])
-def test_a_slow_host_leaves_off_its_checks_if_they_bear_out_a_verdict_that_comes(tmp_path: Path, kind: str) -> None:
+@pytest.mark.parametrize(("kind", "workers"), [("slow", 1), ("slow", 0), ("unlike", 1), ("unlike", 0)])
+def test_a_slow_host_leaves_off_its_checks_if_they_bear_out_a_verdict_that_comes(
+    tmp_path: Path, kind: str, workers: int
+) -> None:
     (job := tmp_path / "slow_host.py").write_text(_JOB_WITH_A_SLOW_HOST)
     with ExitStack() as stack:
         stack.callback((etcd := EtcdServer()).stop)
@@ -138,12 +140,13 @@ def test_a_slow_host_leaves_off_its_checks_if_they_bear_out_a_verdict_that_comes
         one_core = "env", f"HOST_KIND={kind}", "taskset", "-c", str(min(os.sched_getaffinity(0)))
         slow = trial.join(etcd.endpoint, 1, prefix=one_core)
         eventually(lambda: "is built" in slow.errors, "the slow host's survey")
-        trial.join(etcd.endpoint, 1).wait_for("started")
-        slow.wait_for("started") if kind == "slow" else slow.wait(2)
+        trial.join(etcd.endpoint, workers).wait_for("started")
+        is_refused = kind == "unlike" and workers > 0  # Otherwise its own bits become the run's.
+        slow.wait(2) if is_refused else slow.wait_for("started")
         built = {tuple(line.split()[:3]) for line in slow.errors.splitlines() if "ub-preflight" in line}
         with_all_layers = sum(count == 2 for count in Counter(pid for pid, *_ in built).values())
         assert with_all_layers == (1 if kind == "slow" else 3)  # The survey, the plain loop and the isolated layers.
-        assert kind == "slow" or "computes something else" in slow.errors
+        assert is_refused == ("computes something else" in slow.errors)
 
 
 _JOB_WITH_A_WIDE_HEAD = """

@@ -121,8 +121,11 @@ def match_run(host: Host, preflight: PreflightResult) -> RunRecord:
 
 
 def share_checks(host: Host, job: CheckedJob) -> None:
-    """Call it once the job has been found to be the run's. The bits of a host without workers are not compared."""
-    if job.verdict and host.settings.workers:
+    """Call it once the job has been found to be the run's.
+
+    The bits of a host without workers are not compared, but a host takes a verdict only if it computes alike itself.
+    """
+    if job.verdict:
         share_verdict(host.store, job.verdict)
 
 

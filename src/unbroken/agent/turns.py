@@ -23,7 +23,7 @@ _FIRST_HOSTS, _DOUBLING_SECONDS = 6, 8.0
 """About so many hosts go first. They may die or be refused, so their number keeps doubling."""
 _LOOKS_PER_SECOND, _LOOKS_FOR_VERDICTS = 200, 400  # By the whole crowd. The second kind takes one request.
 _QUICK_SECONDS = 0.4
-_FIRST_LOOK_SECONDS = 5.0  # No host imports PyTorch and checks a job sooner.
+_FIRST_LOOK_SECONDS = 2.5  # About when PyTorch has been imported.
 
 
 def await_turn(host: Host) -> None:
@@ -33,9 +33,12 @@ def await_turn(host: Host) -> None:
     if (ahead := host.crowd.queue_up()) is not None:
         host.place = (min(ahead, hosts - 1) + host.place) / hosts
     began, place = time.monotonic(), host.place * hosts
-    host.look_seconds = hosts / _LOOKS_PER_SECOND
+    # The first hosts become relays, for which all others wait. So they look more often.
+    host.look_seconds = hosts / _LOOKS_PER_SECOND * min(0.1 + 4 * host.place, 1)
+    seconds = host.look_seconds * random.random()
     while place > _FIRST_HOSTS * 2 ** ((time.monotonic() - began) / _DOUBLING_SECONDS) and not _may_follow(host):
-        time.sleep(host.look_seconds * random.uniform(0.5, 1.5))
+        time.sleep(seconds)
+        seconds = host.look_seconds
 
 
 def look_for_verdicts(host: Host, offer: Callable[[list[bytes]], None], is_over: threading.Event) -> None:
@@ -45,7 +48,7 @@ def look_for_verdicts(host: Host, offer: Callable[[list[bytes]], None], is_over:
         with suppress(UnbrokenError):  # The stages after the preflight report it.
             offer(read_verdicts(host.feed.store))
         hosts = hosts or host.crowd.size() or 1
-        seconds = max(hosts / _LOOKS_FOR_VERDICTS, (time.monotonic() - began) / 20)
+        seconds = max(hosts / _LOOKS_FOR_VERDICTS, (time.monotonic() - began) / 20, _QUICK_SECONDS)
 
 
 def _may_follow(host: Host) -> bool:
