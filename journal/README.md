@@ -130,7 +130,8 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [checks-side-by-side.md](checks-side-by-side.md) | The preflight on all cores, early loads of the job, and `plan` for large models. |
 | [shared-verdicts.md](shared-verdicts.md) | Later hosts take over the preflight's verdict, and import transformers once. |
 | [starting.md](starting.md) | Shortening the time from the command to the first layout. |
-| [a-shorter-start.md](a-shorter-start.md) | Why returning hosts repeated the checks, what now overlaps, and why step 1 is still computed twice. |
+| [a-shorter-start.md](a-shorter-start.md) | Why returning hosts repeated the checks, what now overlaps, and why step 1 was computed twice. |
+| [spare-sums.md](spare-sums.md) | Step 1 also sums at the likely scales, and so is computed once. |
 | [like-for-like.md](like-for-like.md) | Our published figures were unfair: the baselines lacked our GEMM, and torchft had lost some of its replica groups. |
 | [zeros-in-gradients.md](zeros-in-gradients.md) | The GEMM skips the gradients of padded tokens, with the same bits. |
 

@@ -39,7 +39,7 @@ No check was dropped, and each job gets the refusal that it got before. [where-t
 | Not collecting the imports' garbage in the fork server (bcdc7679, taken back) | It saved 0.3 s, but added 5 MiB to every worker, and a test's job no longer fitted its `--memory`. |
 | Importing the model's own module of transformers in the fork server | We guessed 0.4 s for each process. It takes 0.07. |
 
-## What stands in the way: step 1 is computed twice
+## What stood in the way: step 1 was computed twice
 
 The first step expects gradients below 2^10. The loss is a sum over tokens, so those of SmolLM2 and of cluster-64's GPT reach 2^12, and the step is repeated with new scales.
 The new scale is the largest gradient of any micro-batch, so it is known only after all passes. We found no way round that keeps the bits:
@@ -48,4 +48,4 @@ The new scale is the largest gradient of any micro-batch, so it is known only af
 - The first attempt's sums cannot be shifted to the new scale, since each term was rounded by itself.
 - A sum for each likely scale would double a worker's memory.
 
-A first scale that follows the micro-batch's count of tokens would end it, but is a new revision of the arithmetic.
+A first scale that follows the micro-batch's count of tokens would end it, but is a new revision of the arithmetic. The third option [has since been built](spare-sums.md), for the few parameters that need it.
