@@ -84,10 +84,30 @@ def test_a_dp_group_that_shrinks_keeps_its_rows(before: int, after: int) -> None
     assert row(after) <= row(before)
 
 
+def _weights(members: list[str], first_quota: int) -> dict[str, int] | None:
+    return slice_weights(members, [first_quota] + [8] * (len(members) - 1))
+
+
+@pytest.mark.parametrize("count", [21, 64, 124, 250])
+def test_the_slowest_member_of_a_row_adds_up_nothing_and_only_its_column_changes_peers(count: int) -> None:
+    members, elements = [f"w{i}" for i in range(count)], range(100_000)
+
+    def new_peers(me: str) -> set[str]:
+        before, after = (hops(members, me, elements, weights) for weights in (None, _weights(members, 4)))
+        peers = [{piece.peer for hop in way for piece in (*hop.gives, *hop.takes)} for way in (before, after)]
+        return peers[1] - peers[0]
+
+    (only,) = hops(members, "w0", elements, _weights(members, 4))
+    assert not only.takes and sum(piece.stop - piece.start for piece in only.gives) == len(elements)
+    column = {piece.peer for piece in hops(members, "w0", elements)[1].gives}
+    (successor,) = {me for me in members if new_peers(me)} - column
+    assert new_peers(successor) == column and all(new_peers(me) == {successor} for me in column)
+
+
 @pytest.mark.parametrize("count", [3, 8, 16, 21])
 def test_a_slow_member_gets_a_smaller_slice_and_keeps_its_peers(count: int) -> None:
     members, elements = [f"w{i}" for i in range(count)], range(100_000)
-    equal, slow = (hops(members, "w0", elements, slice_weights(members, [own] + [8] * (count - 1))) for own in (7, 4))
+    equal, slow = (hops(members, "w0", elements, _weights(members, own), keep_peers=True) for own in (7, 4))
     assert equal == hops(members, "w0", elements) and 0 < len(slow[-1].kept) < len(equal[-1].kept) / 3
     assert [[p.peer for p in h.gives + h.takes] for h in slow] == [[p.peer for p in h.gives + h.takes] for h in equal]
 
