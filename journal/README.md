@@ -125,6 +125,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [gemm.md](gemm.md) | Our own GEMM kernel, for the AMD processors on which PyTorch's is slow. |
 | [lent-sums.md](lent-sums.md) | Replicas on one host read each other's sums where they lie, and a host's or a site's sums leave it once. |
 | [reduce-tail.md](reduce-tail.md) | What the all-reduce's tail and the pings cost on real hosts, and the shapes that were tried. |
+| [short-steps.md](short-steps.md) | Where a short step goes on 64 hosts, and what shortens its tail. |
 | [waiting-for-the-slowest.md](waiting-for-the-slowest.md) | Layouts for a large head, the all-reduce within a host, and balancing that did not pay. |
 | [one-machine.md](one-machine.md) | Shared memory, pings, schedules and the end of a step, with twelve workers on one machine. |
 | [checks-side-by-side.md](checks-side-by-side.md) | The preflight on all cores, early loads of the job, and `plan` for large models. |

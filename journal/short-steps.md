@@ -1,0 +1,64 @@
+# Short steps on many hosts
+
+short-64 was our widest gap: 33% of the ideal, against a limit of 78%. It stands for every job whose step is short beside its parameters.
+
+## Questions for real hosts
+
+One machine cannot answer these, since its packets are nearly free and its cores are equal.
+
+1. On 64 hosts: where does a step of short-64 go, and does the planner choose the best layout for it?
+2. On the same hosts: which of PyTorch's schedules is the best on cluster-64?
+3. On 128 hosts, as one group: does the all-reduce end sooner if its slowest members add up nothing? Do checks before its end, or backward passes first, shorten a step?
+
+## Where the time goes
+
+`79db420e`, on 64 one-core hosts. The planner chose zb-h1 with five stages, of 8, 12, 13, 14 and 17 workers. One run, which passed `verify`. The rows of a step are means over four traced steps.
+
+| | short-64 |
+|---|---|
+| **a step: the mean of 20;** the median; the slowest | **1.99;** 1.97; 2.18 s |
+| the ideal step; our share of it | 0.86 s; 42.9% |
+| **the limit** | **1.11 s,** or 77% |
+| *ms at which half, 90% and the last worker* | |
+| had begun | 0, 19, 62 |
+| had its first input | 122, 243, 367 |
+| had run its last pass | 1,369, 1,615, 1,815 |
+| had finished the all-reduce | 1,796, 1,965, 1,984 |
+| had voted | 1,803, 1,972, 2,012 |
+| had the decision; had applied the update | 2,018, 2,031, 2,041; 2,041, 2,055, 2,075 |
+| *the mean worker's wall time, in ms* | |
+| computing: passes, with the network's work that preempts them | 1,074 (53%) |
+| computing: checks, the update and the event loop | 47 |
+| sending: the all-reduce's own work; on disk | 93; 0 |
+| waiting for the first input; for later ones | 126; 175 |
+| waiting for the all-reduce; for the decision | 301; 223 |
+| *the mean core:* the training thread; sending; stolen; the rest; idle | 49%; 12%; 6%; 2%; 31% |
+| MB and packets that a host sends in a step | 20; 660 |
+| *the critical path, in ms* | 6 hops |
+| its passes at their stage's mean speed; more, on slower hosts | 1,190; 464 |
+| gaps between a worker's own passes; tensors on their way | 86; 76 |
+| from the last pass to the last vote; to the decision; the update | 197; 6; 22 |
+| *why the last worker of each stage was last: ms more than the stage's mean* | +233 |
+| more work; a slower host; a later start and more waiting | -29; +151; +111 |
+
+**The ideal** is the step's 49,152 tokens over 57,482 a second. That is the mean of 54,084 before the runs, at the job's micro-batch, and 60,879 after them, at each host's best one. By the second alone the share is 40.5%.
+These hosts were 1.6 times as slow as those that gave 33%, so **the two shares do not compare.** PyTorch's interleaved schedule got 26.4% here.
+**The limit** adds the fewest bytes that any layout sends, 17 MB with eight stages, at 15 ms a megabyte. That is [the price of bare UDP](packets.md#the-prices), scaled to these hosts.
+
+**Why the last were last.** A host's speed in one step differs by 14% from its own mean, and by 65% once in a hundred. The last worker of a stage was never the same in most steps. It ends with a backlog of weight gradients, which no peer can take.
+Then all wait for its share of the all-reduce, which is 70 to 210 ms of its own core. Messages are not slow: a tensor that finds its receiver idle takes 6 ms in the median, and 36 ms at the 97th percentile.
+
+So of the 1.13 s above the ideal, 0.61 are an idle core and 0.4 the network. The passes themselves take the ideal's processor time.
+
+### The planner chooses well, because the optimum is flat
+
+One run of each, with 14 to 18 timed steps and the same hashes. A run's mean is uncertain by about 1.5%.
+
+| layout | MB a host | passes, ms | a step, s |
+|---|---|---|---|
+| **the planner's:** zb-h1, 5 stages | 20 | 1,074 | **1.99** |
+| zb-h1, 8 stages | 17 | 1,127 | 2.06 |
+| zb-h1, 12 stages | 18 | 1,134 | 2.15 |
+| two-way, 6 groups | 25 | 1,165 | 2.02 |
+
+On cluster-64, PyTorch's schedules with eight stages got 49.5% (ZB-V), 47.9% (interleaved), 39.5% (DualPipeV) and 38.2% (1F1B), in one run each of four timed steps.
