@@ -30,9 +30,6 @@ _TIMING_ERROR = 2
 _TAPERS = (), (0.75,), (0.5, 0.75, 0.75), (0.5, 0.5, 0.75, 0.75)
 """Sizes to try for the first stages of a pipeline on many hosts, relative to the later stages."""
 _MIN_TAPERED_REPLICAS = 4
-_TILTS = 0.03, 0.06
-"""The inner groups of a bidirectional pipeline start later and must end sooner, so they get this share more workers.
-Local search moves one worker at a time, which is too slow for that in a large run."""
 _STAGES_TRIED = 128
 """The numbers of stages that are tried add up to about this at most, which bounds the time of a search."""
 MANY_WORKERS = 128
@@ -174,9 +171,7 @@ class Guesses:
         for groups in range(max(fewest, math.ceil(least / 2)), too_many):
             if 2 * groups <= min(self._max_stages, len(workers)):
                 sizes = equal_sizes(len(workers), groups)
-                cuts = proportional_cuts(self._layer_seconds, sizes, 2)
-                tilts = _TILTS if count_hosts(workers) > MANY_WORKERS else ()
-                shapes = self._with_fitted_sizes([(cuts, sizes), *((cuts, _tilted(sizes, t)) for t in tilts)], workers)
+                shapes = self._with_fitted_sizes([(proportional_cuts(self._layer_seconds, sizes, 2), sizes)], workers)
                 yield from (s for s in shapes if self._traits.bidirectional or min(s[1]) >= _TWO_WAY_REPLICAS)
 
     def _is_lumpy(self) -> bool:
@@ -203,13 +198,6 @@ class Guesses:
 def deepest(least: int) -> int:
     """The most stages that are worth trying, if the model needs at `least` so many."""
     return least + 2 + least // 2
-
-
-def _tilted(sizes: Sequence[int], tilt: float) -> tuple[int, ...]:
-    """As many workers in as many groups, with the first group this share below the mean and the last as far above."""
-    shares = numpy.linspace(1 - tilt, 1 + tilt, len(sizes)).cumsum()
-    edges = [0, *(round(sum(sizes) * share / float(shares[-1])) for share in shares.tolist())]
-    return tuple(stop - start for start, stop in pairwise(edges))
 
 
 def _speeds_mixed(workers: Sequence[WorkerSpec]) -> Sequence[WorkerSpec]:
