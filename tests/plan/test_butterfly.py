@@ -104,6 +104,13 @@ def test_the_slowest_member_of_a_row_adds_up_nothing_and_only_its_column_changes
     assert new_peers(successor) == column and all(new_peers(me) == {successor} for me in column)
 
 
+@pytest.mark.parametrize(("elements", "most"), [(800_000, 2.1), (1_500_000, 1.4), (3_000_000, 1.2)])
+def test_the_larger_a_bucket_the_less_its_fast_members_take_over(elements: int, most: float) -> None:
+    members = [f"w{i}" for i in range(120)]
+    first_hops = [hops(members, me, range(elements), _weights(members, 4))[0] for me in members]
+    assert max(len(hop.kept) for hop in first_hops) < most * elements / 10
+
+
 @pytest.mark.parametrize("count", [3, 8, 16, 21])
 def test_a_slow_member_gets_a_smaller_slice_and_keeps_its_peers(count: int) -> None:
     members, elements = [f"w{i}" for i in range(count)], range(100_000)

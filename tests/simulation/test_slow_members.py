@@ -26,11 +26,12 @@ def _with_a_slow_worker(seed: int) -> tuple[Script, Worker, Worker]:
     script = Script(scenario((1,) * _WORKERS, shape, config, cadence=Cadence(1000), steps=12), seed)
     script.until_event(events.Stepped, step=3)
     (group,), layouts = script.dp_groups(), len(script.commands(m.Assign))
-    assert _adds_up(slow := group[5])
+    slow, successor, new_peer = group[5], group[13], group[6]
+    assert _adds_up(slow)
     slow.speed_factor = 0.5
-    script.until(lambda: not _adds_up(slow) and _adds_up(group[21]))
+    script.until(lambda: not _adds_up(slow) and _adds_up(successor))
     assert len(script.commands(m.Assign)) == layouts
-    return script, group[21], group[6]
+    return script, successor, new_peer
 
 
 @pytest.mark.parametrize("seed", JITTERS)

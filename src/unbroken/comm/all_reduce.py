@@ -74,12 +74,12 @@ class AllReduce:
         self._checksum = 0
         self._is_nearby = len(set(map(host_of, self.members))) == 1
         ranges = segments(bucket.elements.numel(), len(self.members) * self._is_nearby, default_device().runs_ahead)
-        self._hops = partial(hops, self.members, transport.me, places=places)
+        self._hops = partial(hops, self.members, transport.me, places=places, keep_peers=self._is_nearby)
         self._segments = [(elements, self._hops(elements)) for elements in ranges]
         """A large bucket is reduced in segments, each a range of its elements with this worker's hops for them."""
 
     def balance(self, quotas: Sequence[int]) -> None:
-        """Gives slower members less to sum, which can change `peers`. All must call it alike, between the same steps."""
+        """Gives slower members less to sum, which changes `peers`. All must call it alike, between the same steps."""
         if len(self.members) > 1:
             weights = slice_weights(self.members, quotas)
             self._segments = [(elements, self._hops(elements, weights)) for elements, _ in self._segments]

@@ -36,13 +36,17 @@ _SMALL_PLACE = 4
 """A host or site with under a quarter of the largest one's members gets no row, unless such have a quarter of all."""
 _STEADY_ROWS = 16
 """This many rows grow wider before more are added, so a group of 250 keeps its peers when it loses an eighth."""
-_SPARED_SHARE = 1 / 4
-"""Where speeds differ, this share of each row adds up no slice."""
+_LEAST_SPARED, _MOST_SPARED = 1 / 8, 1 / 2
+"""Where speeds differ, a share of each row between these adds up no slice."""
+_LIGHT_ELEMENTS = 2_000_000
+"""The others take more for them, up to about this many in all. Beyond that, their bytes cost more than the waits."""
 _SWAP_FACTOR = 1.35
 """A member takes over a slice if its weight is this many times the owner's. That gives a whole column a new peer."""
 
 Places = Sequence[Mapping[str, str]]
 """The host of each worker, and then the site of each."""
+_Grid = tuple[list[list[str]], int]
+"""The rows, and how many of the first members in each are responsible for a slice."""
 
 
 class Piece(NamedTuple):
@@ -83,10 +87,7 @@ def hops(
     """
     if len(members) == 1:
         return []
-    rows, width = _arrange(members, places)
-    if weights and len(rows) > 1 and not keep_peers:
-        width -= int(_SPARED_SHARE * width)
-        rows = [_slowest_last(row, width, weights) for row in rows]
+    rows, width = _rows_by_place(members, places) or _rows_by_rank(members, elements, None if keep_peers else weights)
     sizes = [sum(weights[row[column]] for row in rows) if weights else 1 for column in range(width)]
     edges = [elements.start + len(elements) * edge // sum(sizes) for edge in accumulate(sizes, initial=0)]
     row = next(row for row in rows if me in row)
@@ -100,6 +101,16 @@ def hops(
     return [Hop(gives, takes, kept), *hops([other[column] for other in rows], me, kept, weights, places, keep_peers)]
 
 
+def _rows_by_rank(members: Sequence[str], elements: range, weights: Mapping[str, int] | None) -> _Grid:
+    rows = _dealt(members, _rows(len(members)))
+    width = len(rows[-1])
+    if not weights or len(rows) == 1:
+        return rows, width
+    spared_share = min(max(1 - len(elements) / _LIGHT_ELEMENTS, _LEAST_SPARED), _MOST_SPARED)
+    width -= int(spared_share * width)
+    return [_slowest_last(row, width, weights) for row in rows], width
+
+
 def _slowest_last(row: Sequence[str], width: int, weights: Mapping[str, int]) -> list[str]:
     """Swaps the slow ones among a row's first `width` members with faster ones behind. All others keep their column."""
     swapped = list(row)
@@ -111,8 +122,8 @@ def _slowest_last(row: Sequence[str], width: int, weights: Mapping[str, int]) ->
     return swapped
 
 
-def _arrange(members: Sequence[str], places: Places) -> tuple[list[list[str]], int]:
-    """The rows, and how many of the first members in each are responsible for a slice."""
+def _rows_by_place(members: Sequence[str], places: Places) -> _Grid | None:
+    """None unless most members share a host or a site with others, and not all the same one."""
     for place_of in places:
         by_place = defaultdict[str, list[str]](list)
         for member in members:
@@ -127,8 +138,7 @@ def _arrange(members: Sequence[str], places: Places) -> tuple[list[list[str]], i
                 near = [row for row in rows if places[-1].get(row[0], "") == places[-1].get(stray, "")]
                 min(near or rows, key=len).append(stray)
             return rows, width
-    rows = _dealt(members, _rows(len(members)))
-    return rows, len(rows[-1])
+    return None
 
 
 def _dealt(members: Sequence[str], rows: int) -> list[list[str]]:
