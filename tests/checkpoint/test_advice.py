@@ -24,7 +24,7 @@ from unbroken.checkpoint.manifest import folder, manifest_path
 from unbroken.checkpoint.records import in_doubt, logs
 from unbroken.checkpoint.records.fingerprints import check_readable
 from unbroken.checkpoint.records.open_checks import read_open_checks, read_reserve
-from unbroken.checkpoint.records.run import _last_step
+from unbroken.checkpoint.records.run import last_step
 from unbroken.checkpoint.store import Store, open_store
 from unbroken.comm.messages import Finding
 from unbroken.errors import Damaged, LedgerLost, Refused
@@ -195,7 +195,7 @@ def test_version_0_3_0_can_decode_no_file_of_the_ledger(files: Files) -> None:
 
 def test_a_pending_retraction_hides_no_step_from_the_checks_of_data_and_rates(files: Files) -> None:
     assert obeys(files, 20, retract=True)
-    assert InputCheck(files, None, pytest.fail).trained == _last_step(files, SimpleNamespace(first_step=0))[0] == 60
+    assert InputCheck(files, None, pytest.fail).trained == last_step(files, SimpleNamespace(first_step=0))[0] == 60
 
 
 def test_going_back_from_a_damaged_checkpoint_loses_no_other(files: Files) -> None:

@@ -83,8 +83,7 @@ def recheck_job(host: Host, job: CheckedJob) -> CheckedJob:
 
 def match_run(host: Host, preflight: PreflightResult) -> RunRecord:
     """Records a new run in --dir, or refuses a job or data that differ from those of the run there."""
-    samples = Samples(preflight.bits.examples, preflight.first_batch, preflight.written)
-    changed = partial(_changed_inputs, host, DataCheckRole(host.settings, preflight.rates, samples))
+    changed = partial(_changed_inputs, host, _data_check(host, preflight))
     register = partial(register_run, host.store, preflight, host.settings.workers > 0, changed)
     copy = partial(_copy_parent_s_checkpoint, host, preflight)
     run = init_from.open_or_begin(
@@ -92,6 +91,17 @@ def match_run(host: Host, preflight: PreflightResult) -> RunRecord:
     )
     host.use_only_run(run.id)
     return run
+
+
+def match_data(host: Host, preflight: PreflightResult) -> None:
+    """Repeats that part of `match_run`."""
+    if difference := _changed_inputs(host, _data_check(host, preflight), is_edited=False):
+        raise Refused(f"This does not match the run in --dir: {difference}.")
+
+
+def _data_check(host: Host, preflight: PreflightResult) -> DataCheckRole:
+    samples = Samples(preflight.bits.examples, preflight.first_batch, preflight.written, preflight.texts.future)
+    return DataCheckRole(host.settings, preflight.rates, samples)
 
 
 def share_checks(host: Host, job: CheckedJob) -> None:

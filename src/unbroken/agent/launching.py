@@ -20,7 +20,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from unbroken import events
-from unbroken.agent import finding_notes, going_back, last_failure, resuming
+from unbroken.agent import finding_notes, going_back, job_checks, last_failure, resuming
 from unbroken.agent.addresses import Unreachable, describe_unreachable
 from unbroken.agent.beacon import Beacon
 from unbroken.agent.event_feed import finished_event
@@ -32,8 +32,14 @@ from unbroken.agent.room_to_launch import RoomToLaunch
 from unbroken.checkpoint import forgotten, ledger
 from unbroken.checkpoint.attempts import keep_changes, remember_keep
 from unbroken.checkpoint.ledger import FencedStore, Ledger, LedgerState
-from unbroken.checkpoint.ledger.changes import Keep, KeepEvery, Launch, SetMetrics
-from unbroken.checkpoint.records.run import agree_on_rates, read_status, record_job_file, update_run_record
+from unbroken.checkpoint.ledger.changes import Keep, KeepEvery, Launch, Revise, SetMetrics
+from unbroken.checkpoint.records.run import (
+    agree_on_future,
+    agree_on_rates,
+    read_status,
+    record_job_file,
+    update_run_record,
+)
 from unbroken.checkpoint.store import NoRoom
 from unbroken.comm.etcd import EtcdAway
 from unbroken.comm.messages import RouteTable
@@ -91,6 +97,7 @@ class Entrance:
         self._reserved = LastEntry(run)
         self._search: LaunchSearch | None = None
         self._went_back: events.Started | None = None
+        self._revise: Revise | None = None
         self._room: RoomToLaunch | None = None
         """Set once this host is about to launch. No coordinator would then make room in a full store."""
 
@@ -182,6 +189,7 @@ class Entrance:
         if outcome is Outcome.JOIN:
             self._room = None
             self._agree_on_metrics(state.launch)
+            agree_on_future(host.store, state, self._preflight.texts.future)
             agree_on_rates(host.store, self._rates, is_first=False)
             update_run_record(host.store, self._preflight)
         else:
@@ -197,13 +205,17 @@ class Entrance:
                 return None
             course = resuming.new_course(host.store, state, self._rates, self._preflight.job.order)
             self._own = replace(self._own, course=course)
+            self._revise = resuming.revision(host.store, state, self._preflight)
+            if self._revise and "weights" in self._revise.parts:  # Others may have trained on while this host waited.
+                job_checks.match_data(host, self._preflight)
             update_run_record(host.store, self._preflight, is_first=True)
         keep = self._unspent_keep_flags(outcome, state)
         if outcome is Outcome.JOIN:
             remember_keep(host.store, *keep)
             return self._as_guest(state)
         record_job_file(host.store, self._preflight)
-        Ledger(host.store).begin(replace(self._own, time=time.time()), state.launch, partial(keep_changes, *keep))
+        launch, revised = replace(self._own, time=time.time()), [self._revise] if self._revise else []
+        Ledger(host.store).begin(launch, state.launch, lambda now: [*revised, *keep_changes(*keep, now)])
         return None
 
     def _agree_on_metrics(self, launch: Launch | None) -> None:
@@ -236,6 +248,9 @@ class Entrance:
     def _as_founder(self, state: LedgerState) -> Membership:
         Ledger(self._host.store).append()  # The answer to the launch may have been lost before it was durable.
         agree_on_rates(self._host.store, self._rates, is_first=True)
+        if self._revise and self._revise.parts:
+            self._host.held_warnings.append(resuming.describe_revision(self._revise))
+            self._revise = None
         if not self._host.is_local:
             own, reserved = LastEntry.of(self._run, state), self._reserved
             self._memory.record_launch(replace(own, provisional=reserved.provisional, displaced=reserved.displaced))

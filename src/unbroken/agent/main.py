@@ -186,7 +186,9 @@ def _assemble(
 ) -> Supervisor:
     """Builds the parts that the supervisor's main loop tends."""
     settings, fork_client, warn = host.settings, host.fork_client, host.feed.warn
-    credentials = membership.credentials
+    credentials, schedule = membership.credentials, membership.state.schedule
+    preflight = replace(preflight, schedule=schedule)
+    checker = replace(checker, preflight=replace(checker.preflight, schedule=schedule))
     set_urgent(True)  # Before any of the threads that carry heartbeats is started.
     keys = Keys(credentials.token, credentials.run, credentials.launch)
     network, election = Network(keys, settings), Election(host.etcd, credentials.run, keys)

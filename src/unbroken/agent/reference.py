@@ -10,13 +10,13 @@ from typing import cast
 import msgspec
 
 from unbroken import events
-from unbroken.agent import beacon, older_runs
+from unbroken.agent import beacon, older_runs, resuming
 from unbroken.agent.fork_server import warm_up
 from unbroken.agent.init_from import start as init_from
 from unbroken.agent.init_from.copying import copy_checkpoint
 from unbroken.agent.init_from.forked_job import as_forked
 from unbroken.agent.init_from.forked_preflight import for_run
-from unbroken.agent.init_from.mixtures import record_mixture
+from unbroken.agent.init_from.mixtures import check_past_turns, record_mixture
 from unbroken.agent.memory_limit import worker_share
 from unbroken.agent.preflight_runner.runner import open_profiled, preflight
 from unbroken.agent.preflight_runner.subprocesses import NoAnswer, in_child
@@ -88,15 +88,22 @@ def reference(
         register = partial(register_run, store, preflight, True, None)
         run = init_from.open_or_begin(fork_of, store, directory, preflight, copy, register)
         store = patient(open_registered(directory, run.id), math.inf)
-        job = as_forked(job, for_run(preflight, run, directory))
         if catalog.newest_step(store) > job.steps:
             raise Refused(f"{directory} holds a checkpoint beyond the job's {job.steps} steps. Use another --dir.")
+        job = as_forked(job, of_run := for_run(preflight, run, directory))
+        state = (ledger := Ledger(store)).read()
+        if revise := resuming.revision(store, state, preflight):
+            check_past_turns(store, empty_model(job), revise.future, revise.step)
+            state = ledger.append(revise)
+        if revise and revise.parts:
+            warn(resuming.describe_revision(revise))
+        job = as_forked(job, msgspec.structs.replace(of_run, schedule=state.schedule))
         update_run_record(store, preflight, is_first=True)
         record_job_file(store, preflight)
         stack.enter_context(beacon.Beacon(store, beacon.REFERENCE).signalling())
         recorded = read_recorded_results(store, 0, lambda message: show(events.Warned(time.time(), unbound(message))))
         recorded.forget_metrics_if(partial(has_changed_metrics, store))
-        timeline = _drop_a_damaged_checkpoint(ledger := Ledger(store), job.steps)
+        timeline = _drop_a_damaged_checkpoint(ledger, job.steps)
         generation = first_generation(max(highest_term(store), first_term(timeline)) + 1, 0)
         history, evidence = history_log(store, generation), evidence_log(store, f"reference-{generation}")
         stack.callback(history.flush)
@@ -137,7 +144,7 @@ def reference(
         model.loading = data.loading
         model.step_readers, model.check_pass = preflight.profile.step_readers, check_pass
         model.sparse_dims = preflight.profile.sparse_dims
-        record_mixture(store, record_of(model))
+        record_mixture(store, record_of(model), preflight.texts.future)
         build_whole(model)
         load_checkpoint(model, store, run.first_step)
         data.ignore_other_files()

@@ -11,16 +11,19 @@ from unbroken.agent.host import Host
 from unbroken.agent.room_to_launch import RoomToLaunch
 from unbroken.checkpoint import catalog, ledger
 from unbroken.checkpoint.ledger import LedgerState
-from unbroken.checkpoint.ledger.changes import NewCourse
+from unbroken.checkpoint.ledger.changes import NewCourse, Revise
 from unbroken.checkpoint.manifest import describe_beyond_the_end
 from unbroken.checkpoint.records.fingerprints import read_rates
 from unbroken.checkpoint.records.logs import coordinators, highest_term, read_recorded_results
-from unbroken.checkpoint.records.run import read_run, read_status
+from unbroken.checkpoint.records.run import last_step, read_run, read_status
+from unbroken.checkpoint.records.texts import current_future
 from unbroken.checkpoint.store import Store
 from unbroken.comm.messages import first_generation, first_term, term_of
 from unbroken.errors import Refused
 from unbroken.numerics.data_order import DataOrder, first_step_of_another_size
+from unbroken.numerics.future import describe_parts, replaced_parts
 from unbroken.numerics.rate_hashes import RateHashes
+from unbroken.preflight.fingerprint import PreflightResult
 
 
 @dataclass(frozen=True)
@@ -103,6 +106,28 @@ def new_course(store: Store, state: LedgerState, rates: RateHashes, order: DataO
     if any(step >= first for step in read_recorded_results(store, first, lambda _: None).steps):
         return None
     return NewCourse(first_generation(_highest_term(store, state.timeline) + 1, 0), first)
+
+
+def revision(store: Store, state: LedgerState, preflight: PreflightResult) -> Revise | None:
+    """For a host that is about to make a launch, and has yet to record its job."""
+    run, was, now = read_run(store), current_future(store, state), preflight.texts.future
+    if not (run and was and now):
+        return None
+    parts = replaced_parts(was, now)
+    # A file of settings or a variable may be what changes the rates.
+    has_other_rates = preflight.rates.first_difference(read_rates(store) or RateHashes())
+    if has_other_rates and now.may_replace(was, "lr_scheduler") and "lr_scheduler" not in parts:
+        parts.insert(0, "lr_scheduler")
+    if not parts and was.kinds == now.kinds:
+        return None
+    before = first_generation(_highest_term(store, state.timeline) + 1, 0)
+    return Revise(now, tuple(parts), last_step(store, run)[0], before)
+
+
+def describe_revision(revise: Revise) -> str:
+    return (
+        f"This resume changes {describe_parts(revise.parts)} after step {revise.step}. The steps so far stay the same."
+    )
 
 
 def _highest_term(store: Store, timeline: int) -> int:

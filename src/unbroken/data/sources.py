@@ -43,9 +43,30 @@ class Schedule(msgspec.Struct, frozen=True):
         if not self.parts:
             yield position
             return
-        turns = Turns(self.weights, len(self.parts)) if self.weights else TurnTable(self.counts)
-        for part, count in zip(self.parts, turns.before(position), strict=True):
+        for part, count in zip(self.parts, self._table().before(position), strict=True):
             yield from part.turns_before(count)
+
+    def first_difference(self, other: "Schedule", end: int) -> int | None:
+        """The first position below `end` at which the two take other examples, as far as both tables go."""
+        if len(self.parts) != len(other.parts):
+            return 0
+        if not self.parts or self == other:
+            return None
+        ours, theirs = self._table(), other._table()
+        end = min([end, *(sum(one.counts[-1]) for one in (self, other) if one.counts)])
+        differences = [ours.first_difference(theirs, end)]
+        for source, (turns, part) in enumerate(zip(ours.before(end), self.parts, strict=True)):
+            if (turn := part.first_difference(other.parts[source], turns)) is not None:
+                differences.append(ours.position_of(source, turn, end))
+        return min((position for position in differences if position is not None), default=None)
+
+    def first_open(self, end: int) -> int:
+        """Turns are dealt out for a whole stretch, so other weights must wait for one that begins at `end` or later."""
+        (table := self._table()).extend_to(min(end, sum(self.counts[-1])) if self.counts else end)
+        return next((start for start in table.starts if start >= end), end)
+
+    def _table(self) -> TurnTable:
+        return Turns(self.weights, len(self.parts)) if self.weights else TurnTable(self.counts)
 
     def reaches(self, position: int) -> bool:
         return not self.counts or sum(self.counts[-1]) >= position
@@ -93,8 +114,13 @@ def check_weights(model: Model) -> None:
             mixture.turns.extend_to(model.order.position_after(model.job.steps))
 
 
-def record_of(model: Model, loads: bool = True) -> MixtureRecord:
+def schedule_of_job(model: Model) -> Schedule:
     check_weights(model)
+    return _schedule_of(model.job.dataset)
+
+
+def record_of(model: Model, loads: bool = True) -> MixtureRecord:
+    schedule = schedule_of_job(model)
     datasets, orders = zip(*_data_sets_of(model), strict=True)
     count = 0 if not loads else _SAMPLES if len(datasets) <= _MANY_SOURCES else 2
     sources = []
@@ -104,7 +130,7 @@ def record_of(model: Model, loads: bool = True) -> MixtureRecord:
             indices.update(accumulate(parts[:-1]))
         samples = ((index, _hashes_of(model, dataset, index, index).whole) for index in sorted(indices))
         sources.append(Source(order, tuple(sample for sample in samples if sample[1]), files))
-    return MixtureRecord(_schedule_of(model.job.dataset), tuple(sources))
+    return MixtureRecord(schedule, tuple(sources))
 
 
 def inherit(

@@ -4,6 +4,7 @@ import math
 from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from itertools import takewhile
 from typing import Any
 
 import numpy
@@ -59,6 +60,18 @@ class TurnTable:
                 counts[source] += (earlier := _spread(turns, place, length))
                 place, length = place - earlier, length - turns
         return counts
+
+    def position_of(self, source: int, turn: int, end: int) -> int:
+        """Where the source has that turn, which must be below `end`. Its first is 0."""
+        return bisect_right(range(end + 1), turn, key=lambda position: self.before(position)[source]) - 1
+
+    def first_difference(self, other: "TurnTable", end: int) -> int | None:
+        """The first position below `end` at which another source has its turn."""
+        self.extend_to(end)
+        other.extend_to(end)
+        alike = takewhile(lambda rows: rows[0] == rows[1], zip(self.counts, other.counts, strict=False))
+        start = max(sum(row) for row, _ in alike)
+        return next((position for position in range(start, end) if self.at(position) != other.at(position)), None)
 
     def extend_to(self, end: int) -> None:
         if end > self.starts[-1]:

@@ -12,6 +12,8 @@ PLACES = f"{NOTES}places."
 """Begins the name of the note with `SealedUpdate.places`, which only a fork reads."""
 SCHEDULER_NOTES = f"{NOTES}scheduler."
 """Likewise, but not even the name is hashed, and only format 2 has it."""
+SCHEDULE = f"{PLACES}@schedule."
+"""Begins the name of the note with `ForkStart.schedule`, unless that is 0. Its name is not hashed either."""
 
 
 class Digests(msgspec.Struct, frozen=True, array_like=True):

@@ -1,4 +1,4 @@
-"""Attaches to a job what a fork takes from its parent beside a checkpoint, so that every model has it."""
+"""Attaches to a job what it takes from its run's past beside a checkpoint, so that every model has it."""
 
 import copy
 from collections.abc import Callable, Collection
@@ -22,6 +22,8 @@ class ForkStart:
     """Whether a layer needs them after step 0 too, since the job's own optimizer may keep them as constants."""
     sources: tuple[DataOrder, ...] = ()
     """`DataOrder.sources`."""
+    schedule: int = 0
+    """How often a resume has replaced the run's `lr_scheduler`."""
 
 
 def with_fork_start(job: Job, start: ForkStart) -> Job:

@@ -17,7 +17,7 @@ from unbroken.device.host import overwrite
 from unbroken.device.interface import Device, default_device
 from unbroken.numerics import fixed_point
 from unbroken.numerics.after_step import AfterStep
-from unbroken.numerics.digests import Digests, combine, state_hash
+from unbroken.numerics.digests import NOTES, Digests, combine, state_hash
 from unbroken.numerics.extra_state import ExtraState
 from unbroken.numerics.state import EXTRA, State, hashing, read_json, storable, write_json
 from unbroken.numerics.tensors import is_block
@@ -88,7 +88,11 @@ class LayerState:
     _built_strides: dict[int, Sequence[int]] = field(init=False, default_factory=dict)
     """By place, the first strides of each trainable that has been given others, as by `weight.data = other`."""
     _as_loaded: State = field(init=False, default_factory=dict)
-    """Until the next update: all but the weights of a checkpoint of format 2, whose hashes the run has agreed on."""
+    """Until the next update: all but the weights of a checkpoint that would be recorded otherwise now.
+
+    It is of format 2, or of an earlier `lr_scheduler`, and the run has agreed on its hashes.
+    """
+    _owes_a_replay: bool = field(init=False, default=False)
 
     @property
     def summed(self) -> list[Trainable]:
@@ -113,6 +117,7 @@ class LayerState:
     ) -> None:
         """Makes the update of a step. Call it once the gradients are set, except those that `sweeps` stand for."""
         if self.update:
+            self.schedule_for(step)
             self._as_loaded = {}
             with self._making_state(), self.switching():
                 self.update.step(step, rate, without_gradient, sweeps)
@@ -120,9 +125,17 @@ class LayerState:
     def skip(self, step: int) -> None:
         """Advances the schedulers past a step that has no update."""
         if self.update:
+            self.schedule_for(step)
             self._as_loaded = {}
             with self._making_state(), self.switching():
                 self.update.skip(step)
+
+    def schedule_for(self, step: int) -> None:
+        """Call it before the rates of the next `step` are read. The loaded state may have an earlier schedule's."""
+        if self.update and self._owes_a_replay:
+            self.update.reset_schedule()
+            self.update.replay_schedule(step - 1)
+            self._owes_a_replay = False
 
     @contextmanager
     def switching(self) -> Iterator[None]:
@@ -243,6 +256,8 @@ class LayerState:
     def load(self, state: State, for_fork: bool = False) -> None:
         """`for_fork` leaves the schedulers as they were built, and accepts an old checkpoint that may lack state."""
         record, update, self._as_loaded = read_json(state[self._json_name]), self.update, {}
+        self._owes_a_replay = update is not None and not (for_fork or update.has_the_schedule_of(state))
+        with_schedulers = not (for_fork or self._owes_a_replay)
         if update and "update" not in record and not for_fork:
             format2.refuse_if_incomplete(update, state)
         if update and update.is_whole and not record.get("whole"):
@@ -254,10 +269,21 @@ class LayerState:
             one.scale = record.get(_SCALES_OF_SUMS, {}).get(one.name, fixed_point.FIRST_SCALE)
         with self.device.lasting_memory():
             if update and self.has_own_optimizer and "update" not in record:
-                live, weights = format2.restore(update, record, state, not for_fork), self.weights()
-                self._as_loaded = {} if for_fork else {key: live.get(key, state[key]) for key in state.keys() - weights}
+                live = format2.restore(update, record, state, with_schedulers)
+                self._as_loaded = {} if for_fork else self._beside_the_weights(state, live)
             elif update:
-                update.restore(record, state, with_schedulers=not for_fork)
+                update.restore(record, state, with_schedulers)
+                if self._owes_a_replay:
+                    self._as_loaded = self._beside_the_weights(state, self._with_record(update.record))
+
+    def _beside_the_weights(self, loaded: State, live: State) -> State:
+        """There is no room for copies of the large tensors. A small one may be a rate, which a replay overwrites."""
+        kept = {}
+        for name in loaded.keys() - self.weights():
+            is_json = name == self._json_name or name.startswith(NOTES)
+            is_copied = self._owes_a_replay and (is_json or loaded[name].nbytes < _LARGE_BYTES)
+            kept[name] = loaded[name].clone() if is_copied else live.get(name, loaded[name])
+        return kept
 
     def frozen_places(self) -> set[Place]:
         """The large parameters that no optimizer gets."""

@@ -23,9 +23,10 @@ def learning_rate(model: Model, step: int) -> float | None:
         return float(schedule(step - 1))
 
 
-def first_rate(model: Model, rate: float | None) -> tuple[int, str, float] | None:
+def first_rate(model: Model, step: int, rate: float | None) -> tuple[int, str, float] | None:
     """For `StepStats.first_rate`. `rate` is what `learning_rate` gave. Call it before the update."""
     for layer, name in sorted((int(name.partition(".")[0]), name) for name in model.layer_states):
+        model.layer_states[name].schedule_for(step)
         update = model.layer_states[name].update
         for group in update.groups() if update else ():
             used: Any = group.get("lr") if rate is None else rate

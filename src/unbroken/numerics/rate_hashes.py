@@ -12,6 +12,8 @@ from unbroken.numerics.digests import keyed
 WIDTH = 4
 """Bytes per step."""
 _MODULUS = 1 << 8 * WIDTH
+SCHEDULED = ("lr", "momentum", "betas", "weight_decay")
+"""The settings of a parameter group that count as its rates."""
 
 
 class RateHashes(msgspec.Struct, frozen=True):
@@ -118,7 +120,7 @@ class CarriedRates:
 
 def scheduled_settings(groups: Iterable[Mapping[str, Any]]) -> list[list[Any]]:
     """Of an optimizer's parameter groups. Some schedulers also change the momentum or the weight decay."""
-    values = [map(group.get, ("lr", "momentum", "betas", "weight_decay")) for group in groups]
+    values = [map(group.get, SCHEDULED) for group in groups]
     return [[v.tolist() if v is not None and type(v).__name__ == "Tensor" else v for v in own] for own in values]
 
 

@@ -45,7 +45,7 @@ def export_dcp(
     def write(store: Store, run: RunRecord, manifest: Manifest) -> None:
         if difference := difference_from_run(store, run, preflight, manifest.step, warn):
             raise Refused(f"{file.path} is not the run's job: {difference}. Give --job and --set.")
-        _write(_pieces(model_of_run(directory, run, file, preflight), store, manifest.step), Path(out))
+        _write(_pieces(model_of_run(directory, store, run, file, preflight), store, manifest.step), Path(out))
 
     return export_with(write, directory, out, warn, step, accept_doubt)
 
@@ -58,6 +58,8 @@ def _pieces(model: Model, store: Store, step: int) -> Iterator[dict[str, Any]]:
         gc.collect()  # An optimizer and its scheduler refer to each other.
         model.build(layer, at_start=False)
         load_checkpoint(model, store, step)
+        for layer_state in model.layer_states.values():
+            layer_state.schedule_for(step + 1)
         module, names = model.layers[layer], plain_keys(model.layers[layer], layer)
         entries = module.state_dict().items()
         weights = {name: value for key, value in entries for name in names[key] if name not in written}

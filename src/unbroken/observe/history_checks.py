@@ -1,6 +1,6 @@
 """Checks that a run's history is consistent. Several coordinators wrote it, and during a partition two at once."""
 
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
 from itertools import pairwise
 
 from unbroken.events import Evaluated, Event, Finished, LaidOut, Restored, Saved, Started, Stepped, differing_metrics
@@ -67,22 +67,23 @@ def compare_evaluations(terms: Sequence[Term], others: Mapping[int, Evaluated], 
                 yield Promise.EXACT, f"{differs}: {metric} {own} and {theirs}"
 
 
-def check_evaluations(
-    terms: Sequence[Term], last: int, held_out: HeldOut | None, first_step: int = 0
-) -> Iterator[Finding]:
-    """An evaluation is due before the next step is reported, and the final one before the last checkpoint."""
+def check_evaluations(terms: Sequence[Term], held_out: HeldOut | None, found: Container[int]) -> Iterator[Finding]:
+    """An evaluation is due before the next step is reported, and the final one before the last checkpoint.
+
+    The `terms` are all that had this `held_out`. `found` has the steps that any term has evaluated.
+    """
     if held_out is None:
         return
-    found, due = evaluations(terms), set[int]()
+    due = set[int]()
     for event in (event for term in terms for event in term):
         if isinstance(event, Finished):
             due.add(event.step)
         elif isinstance(event, Started):  # An evaluation is retracted with the step after it.
             due -= {event.retracts_from - 1, event.discards_from - 1}
-    due |= {step for step in range(0, last, held_out.every) if step >= first_step}
-    for step in sorted(due - found.keys()):
+    due |= {step - 1 for step in first_reports(terms) if (step - 1) % held_out.every == 0}
+    for step in sorted(step for step in due if step not in found):
         yield Promise.EXACT, f"the history lacks the evaluation of step {step}"
-    yield from compare_evaluations(terms, found, "another report of it")
+    yield from compare_evaluations(terms, evaluations(terms), "another report of it")
 
 
 def check_examples(steps: Mapping[int, Stepped], order: DataOrder) -> Iterator[Finding]:

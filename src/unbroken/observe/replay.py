@@ -5,15 +5,18 @@ import math
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping
 
+from msgspec.structs import replace
+
 from unbroken.agent import older_runs
 from unbroken.agent.init_from.forked_job import as_forked
 from unbroken.agent.init_from.forked_preflight import for_run
 from unbroken.agent.preflight_runner.batch_reader import BatchReader
 from unbroken.agent.preflight_runner.recorded_inputs import InputCheck
 from unbroken.agent.reference import load_checkpoint, preflight_in_child
+from unbroken.checkpoint import ledger
 from unbroken.checkpoint.catalog import check_checkpoint_exists, is_kept, saved_steps
 from unbroken.checkpoint.records.logs import Evidence, read_evidence
-from unbroken.checkpoint.records.run import RunRecord, read_bits
+from unbroken.checkpoint.records.run import RunRecord, other_bits, read_bits
 from unbroken.checkpoint.records.texts import TextPin
 from unbroken.checkpoint.store import Store
 from unbroken.cutting.finding import with_layers
@@ -29,7 +32,7 @@ from unbroken.numerics.reference import build_whole, train
 from unbroken.numerics.step import Step
 from unbroken.observe import history_checks
 from unbroken.observe.history import comparable_terms, lineage, open_run, refuse_changed_results
-from unbroken.preflight.fingerprint import PreflightResult, bits_differences, job_differences
+from unbroken.preflight.fingerprint import PreflightResult, job_differences
 
 
 def replay(directory: str, file: JobFile, number: int, from_save: int | None, show: Callable[[str], None]) -> bool:
@@ -103,7 +106,7 @@ def _load_model(
     preflight, bits = older_runs.guarded(preflight_in_child(file), store, directory), read_bits(store)
     if differences := [
         *job_differences(run.job, preflight.job),
-        *(bits_differences(bits, preflight.bits) if bits else ()),
+        *(other_bits(store, bits, preflight) if bits else ()),
     ]:
         raise Refused(f"The run cannot be replayed with {file.path} here: {differences[0]}.")
     return model_at(start, directory, store, run, file, preflight, last), preflight
@@ -113,18 +116,21 @@ def model_at(
     step: int, directory: str, store: Store, run: RunRecord, file: JobFile, preflight: PreflightResult, last: int = 0
 ) -> Model:
     """The whole model, with the state of that checkpoint."""
-    model = model_of_run(directory, run, file, preflight, last)
+    model = model_of_run(directory, store, run, file, preflight, last)
     build_whole(model)
     load_checkpoint(model, store, step)
     return model
 
 
-def model_of_run(directory: str, run: RunRecord, file: JobFile, preflight: PreflightResult, last: int = 0) -> Model:
+def model_of_run(
+    directory: str, store: Store, run: RunRecord, file: JobFile, preflight: PreflightResult, last: int = 0
+) -> Model:
     """It holds no layer yet. With `last`, its job ends at that step."""
     job = with_layers(open_job(file, older_run=preflight.older_run), preflight.outline)
     job = with_plan(job, preflight.optimizers)
     job = dataclasses.replace(job, steps=last or job.steps)
-    model = empty_model(as_forked(job, for_run(preflight, run, directory)))
+    of_run = replace(for_run(preflight, run, directory), schedule=ledger.read(store).schedule)
+    model = empty_model(as_forked(job, of_run))
     model.sparse_dims = preflight.profile.sparse_dims
     return model
 

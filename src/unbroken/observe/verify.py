@@ -14,10 +14,10 @@ from unbroken.checkpoint.records.old_evidence import first_kept_step
 from unbroken.checkpoint.records.run import RunRecord
 from unbroken.checkpoint.store import Store
 from unbroken.errors import Damaged
-from unbroken.events import Event, Failed, Stepped
+from unbroken.events import Evaluated, Event, Failed, Stepped
 from unbroken.numerics.data_order import DataOrder
 from unbroken.numerics.digests import Digests
-from unbroken.observe import history_checks
+from unbroken.observe import history_checks, revisions
 from unbroken.observe.checked_tensors import read_checked
 from unbroken.observe.evidence_checks import EvidenceCheck
 from unbroken.observe.history import comparable_terms, lineage, open_run
@@ -41,8 +41,7 @@ def verify(directory: str, against: str | None = None) -> Verification:
 
 def _verify(directory: str, against: str | None) -> Verification:
     store, run = open_run(directory)
-    other_terms = comparable_terms(*open_run(against)) if against is not None else []
-    other_steps, other_evaluations = history_checks.first_reports(other_terms), history_checks.evaluations(other_terms)
+    other_steps, other_evaluations = _results_of(against) if against is not None else ({}, {})
     saved = catalog.newest_step(store)  # A live run completes its history before it saves.
     # The history is read next: everything that it refers to is then already in the store.
     terms = comparable_terms(store, run)
@@ -52,15 +51,20 @@ def _verify(directory: str, against: str | None) -> Verification:
     common = sorted(steps.keys() & other_steps.keys())
     # A report with the very same time is the same report: the other directory is this one, or a copy of it.
     independent = [step for step in common if steps[step].time != other_steps[step].time]
+    periods, evaluations = revisions.by_evaluation(store, run, terms), history_checks.evaluations(terms)
     found = [
         *((Promise.EXACT, change) for change in changed_results(store)),
         *history_checks.check_steps(terms, steps, run.first_step, saved),
         *history_checks.check_examples(steps, run.order),
-        *history_checks.check_evaluations(terms, max(steps, default=0), run.job.held_out, run.first_step),
-        *history_checks.compare_evaluations(terms, other_evaluations, str(against)),
+        *(
+            finding
+            for own, held_out in periods
+            for finding in history_checks.check_evaluations(own, held_out, evaluations)
+        ),
+        *history_checks.compare_evaluations(periods[-1][0], other_evaluations, str(against)),
         *history_checks.check_layouts(terms, run.layer_states),
         *history_checks.check_no_rollback(terms),
-        *evidence.check(read_evidence(store)),
+        *evidence.check(revisions.comparable_evidence(store, terms, read_evidence(store))),
     ]
     state = ledger.read(store)
     found += [(Promise.EXACT, doubt) for doubt in _doubts(state, events)]
@@ -90,13 +94,22 @@ def _verify(directory: str, against: str | None) -> Verification:
     if against:
         copied = f" and {shared} merely shared with it" if (shared := len(common) - len(independent)) else ""
         checked[Promise.EXACT] += f", {len(independent)} of them compared with {against}{copied}"
-    if evaluations := history_checks.evaluations(terms):
-        compared = f", {len(evaluations.keys() & other_evaluations.keys())} of them compared" if against else ""
-        checked[Promise.EXACT] += f"; {len(evaluations)} evaluations{compared}"
+    if evaluations:
+        shared = len(history_checks.evaluations(periods[-1][0]).keys() & other_evaluations.keys())
+        checked[Promise.EXACT] += f"; {len(evaluations)} evaluations{f', {shared} of them compared' if against else ''}"
+    checked[Promise.EXACT] += "".join(f"; {revision.describe()}" for revision in state.revisions if revision.parts)
     findings = {promise: [text for broken, text in found if broken is promise] for promise in Promise}
     return Verification(
         findings, checked, len(steps), evidence.witnessed(), len(independent), evidence_from, evidence.fully_checked()
     )
+
+
+def _results_of(directory: str) -> tuple[dict[int, Stepped], dict[int, Evaluated]]:
+    """A run's steps, and the evaluations that it has made as it does now."""
+    store, run = open_run(directory)
+    terms = comparable_terms(store, run)
+    latest, _ = revisions.by_evaluation(store, run, terms)[-1]
+    return history_checks.first_reports(terms), history_checks.evaluations(latest)
 
 
 def _given_up_for_room(store: Store, state: ledger.LedgerState) -> list[int]:
@@ -151,5 +164,7 @@ def _check_manifest(manifest: Manifest, witnessed: Mapping[str, Digests], report
     path = manifest.path
     if reported not in ([], [manifest.hash]):  # `check_steps` reports a step that the history lacks.
         yield f"{path} does not have the hash that the history gives for step {manifest.step}"
-    for name in (name for name, digests in witnessed.items() if manifest.layer_states.get(name) != digests):
-        yield f"layer state {name} in {path} is not what the workers had after step {manifest.step}"
+    for name, digests in witnessed.items():
+        saved = manifest.layer_states.get(name)
+        if not saved or digests not in (saved, Digests(saved.weights, "")):  # See `comparable_evidence`.
+            yield f"layer state {name} in {path} is not what the workers had after step {manifest.step}"

@@ -4,7 +4,7 @@ The run's store keeps `JobIdentity` and `BitsIdentity`, so their fields and the 
 """
 
 import math
-from collections.abc import Iterator, Mapping
+from collections.abc import Container, Iterator, Mapping
 from typing import TypeVar
 
 import msgspec
@@ -13,6 +13,7 @@ from unbroken.cutting.outline import Outline
 from unbroken.data.pins import DataPlan
 from unbroken.device.arithmetic import Arithmetic, OlderRun
 from unbroken.numerics.data_order import DataOrder, HeldOut, first_step_of_another_size
+from unbroken.numerics.future import Future, Part
 from unbroken.numerics.job_file import JobFile
 from unbroken.numerics.optimizer_plan import OptimizerPlan
 from unbroken.numerics.rate_hashes import RateHashes
@@ -32,6 +33,8 @@ EXECUTION_DEFAULTS = {"precision": "32", "activation_checkpointing": "False", "c
 """Fields of `Job` that are among the `settings`, with their values in a run that began before they existed."""
 NESTED_MIXTURE, HELD_OUT_MIXTURE = "a Mixture within the Mixture", "the held-out Mixture"
 """They are among the `settings` of a job that has one."""
+SCHEDULER_OF = "the lr_scheduler of layer "
+"""With a layer's index, a key of `JobIdentity.settings`."""
 OWN_MODES = "a `train()` that puts modules in eval mode"
 """A key of `JobIdentity.settings`. Earlier versions never called it."""
 _OLDER_MIXTURES = dict.fromkeys((NESTED_MIXTURE, HELD_OUT_MIXTURE), "read by an earlier version's faulty order")
@@ -77,6 +80,8 @@ class BitsIdentity(msgspec.Struct, frozen=True):
     """By name, for each layer's initial weights, outputs, gradients and update."""
     without_ramp: dict[str, str] = {}
     """If `global_batch` is a function, the `layers` that a number would give. Their trial sums at another scale."""
+    without_schedule: dict[str, str] = {}
+    """If a resume may replace `lr_scheduler`: without a ramp too, and without the schedulers and the groups' rates."""
 
 
 class Definition(msgspec.Struct, frozen=True):
@@ -102,6 +107,7 @@ class Samples(msgspec.Struct, frozen=True):
     examples: dict[int, str] = {}
     first_batch: dict[str, int] = {}
     written: frozenset[str] = frozenset()
+    future: Future | None = None
 
 
 class InitialWeights(msgspec.Struct, frozen=True):
@@ -143,10 +149,17 @@ class PreflightResult(msgspec.Struct, frozen=True):
     older_run: OlderRun | None = None
     """See agent/older_runs.py."""
     initial_weights: InitialWeights | None = None
+    schedule: int = 0
+    """`ForkStart.schedule`. The agent adds it, once the host is in a launch."""
     typical_seconds: float = 0.0
     """What a layer's forward pass took on this host. The profile's times may be another host's."""
     verdict: bytes = b""
     """For later hosts: see agent/preflight_runner/passed_checks.py. The agent takes it out."""
+
+
+def with_schedule_of(job: JobIdentity, other: JobIdentity) -> JobIdentity:
+    schedulers = {name: text for name, text in other.settings.items() if name.startswith(SCHEDULER_OF)}
+    return msgspec.structs.replace(job, settings=job.settings | schedulers, rates=other.rates)
 
 
 def job_differences(run: JobIdentity, here: JobIdentity, trained: float = math.inf) -> Iterator[str]:
@@ -193,10 +206,19 @@ def bits_differences(run: BitsIdentity, here: BitsIdentity) -> Iterator[str]:
         )
     elif examples := _unequal(run.examples, here.examples):
         yield "{1} differs, first in example {0}".format(*example_of(examples[0][0]))
-    elif (layers := _unequal(run.layers, here.layers)) and _unequal(
-        run.without_ramp or run.layers, here.without_ramp or here.layers
-    ):
+    elif _unequal(run.layers, here.layers) and (layers := _unequal(*_freest_layers(run, here))):
         yield f"{layers[0][0]} computes something else: its code or arguments, the loss or the optimizer differ"
+
+
+def _freest_layers(run: BitsIdentity, here: BitsIdentity) -> tuple[dict[str, str], dict[str, str]]:
+    if run.without_schedule and here.without_schedule:
+        return run.without_schedule, here.without_schedule
+    return run.without_ramp or run.layers, here.without_ramp or here.layers
+
+
+def unaffected_examples(examples: Mapping[int, str], replaced: Container[Part]) -> dict[int, str]:
+    """Those of `BitsIdentity.examples` that stay the same if these parts of the job are replaced."""
+    return {key: hashed for key, hashed in examples.items() if ("evaluation" if key < 0 else "weights") not in replaced}
 
 
 def example_of(key: int) -> tuple[int, str]:

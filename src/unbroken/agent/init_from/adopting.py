@@ -7,7 +7,6 @@ A fork instead gets those that its own job has after that many steps, as if it h
 import inspect
 from dataclasses import dataclass
 from typing import Any
-from warnings import catch_warnings
 
 import torch
 
@@ -71,9 +70,8 @@ def adopt(layer_state: LayerState, saved: State, step: int, change: RecipeChange
 
 def replay_schedule(layer_state: LayerState, update: SealedUpdate, step: int) -> None:
     try:
-        with layer_state.switching(), catch_warnings(action="ignore"):  # PyTorch warns that no update was made.
-            for number in range(1, step + 1) if update.built.schedulers else ():
-                update.step_schedulers(number)
+        with layer_state.switching():
+            update.replay_schedule(step)
     except JobFailed as error:
         raise Refused(f"The fork's lr_scheduler must also cover its parent's {step} steps. {error}") from None
 

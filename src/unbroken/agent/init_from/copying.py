@@ -27,7 +27,7 @@ from unbroken.agent.init_from.parent import (
     refuse_if_in_doubt,
 )
 from unbroken.agent.init_from.writing import job_key, write_part_shard
-from unbroken.checkpoint import catalog
+from unbroken.checkpoint import catalog, ledger
 from unbroken.checkpoint.manifest import damaged
 from unbroken.checkpoint.origin import Origin
 from unbroken.checkpoint.records.run import read_run
@@ -211,6 +211,10 @@ class _Copy:
             pinned = TextPin(self.parent.store).job
         return pinned is not None and compare(pinned, self.preflight.texts) == Changes([])
 
+    @cached_property
+    def _is_rescheduled(self) -> bool:
+        return bool(ledger.read(self.parent.store).schedule)
+
     def _adopt(self, name: str, saved: State) -> tuple[State, Digests]:
         parent, layer = self.parent, int(name.partition(".")[0])  # A tied weight has the name of its first use.
         self.model.keep(())
@@ -222,6 +226,7 @@ class _Copy:
             begins_alike=parent.layers.get(known_as) == self.preflight.bits.layers[known_as],
             new_first_values=recipe.new_first_values(parent.definitions, self.preflight.definitions, layer, name),
             is_same_job=self._is_same_job,
+            is_rescheduled=self._is_rescheduled,
         )
         layer_state = self.model.layer_states[name]
         saved = saved_record.converted(self.model, layer_state, saved, recipe.has_one_group(parent.run.job))

@@ -22,7 +22,8 @@ def as_forked(job: Job, preflight: PreflightResult) -> Job:
     """`preflight` is from `for_run`."""
     read = _WeightsReader(preflight.initial_weights).read if preflight.initial_weights else None
     order = preflight.profile.order
-    return with_fork_start(job, ForkStart(order.offset, read, needs_first_weights(preflight), order.sources))
+    start = ForkStart(order.offset, read, needs_first_weights(preflight), order.sources, preflight.schedule)
+    return with_fork_start(job, start)
 
 
 class _WeightsReader:

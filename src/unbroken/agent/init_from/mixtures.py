@@ -6,13 +6,15 @@ from contextlib import suppress
 import msgspec
 
 from unbroken.agent.init_from.parent import Parent, refusal
+from unbroken.checkpoint import ledger
 from unbroken.checkpoint.records import fingerprints
 from unbroken.checkpoint.records.run import RunRecord
-from unbroken.checkpoint.records.texts import has_trained
+from unbroken.checkpoint.records.texts import current_future, first_future, has_trained
 from unbroken.checkpoint.store import Store
-from unbroken.data.sources import Inherited, MixtureRecord, inherit
+from unbroken.data.sources import Inherited, MixtureRecord, inherit, schedule_of_job
 from unbroken.errors import Damaged, Refused
 from unbroken.numerics.data_order import ENDLESS
+from unbroken.numerics.future import Future, replaced_parts
 from unbroken.numerics.model import Model
 
 _PATH = f"{fingerprints.FOLDER}/mixture.record"
@@ -25,14 +27,35 @@ _NOT_RECORDED = (
 )
 
 
-def record_mixture(store: Store, record: MixtureRecord) -> None:
+def record_mixture(store: Store, record: MixtureRecord, future: Future | None = None) -> None:
     """Call it once the job's data is known to be the run's. A start with fewer steps leaves the longer record."""
+    path = _path_for(store, future)
     with suppress(Damaged):
-        if stored := read_mixture(store):
+        if stored := _read(store, path):
             record = record.with_hashes_of(stored)
             if stored.begins_with(record):
                 return
-    store.put(_PATH, zlib.compress(msgspec.json.encode(record), 1))
+    store.put(path, zlib.compress(msgspec.json.encode(record), 1))
+
+
+def check_past_turns(store: Store, model: Model, future: Future | None, trained: int) -> None:
+    """Refuses new weights that give any step up to `trained` another example."""
+    if "weights" not in replaced_parts(current_future(store), future):
+        return
+    if not (stored := read_mixture(store)):
+        raise Damaged(f"The run's record is damaged: that of its Mixture is missing. {_REMEDY}")
+    end = model.order.position_after(trained)
+    if (position := stored.schedule.first_difference(schedule_of_job(model), end)) is not None:
+        raise Refused(
+            f"the Mixture's weights give position {position} another example, and the run has trained on it. Make them "
+            f"a function of the position that differs only from position {stored.schedule.first_open(end)} on"
+        )
+
+
+def _path_for(store: Store, future: Future | None) -> str:
+    """New weights have a file of their own, since their host may yet be turned away."""
+    is_new = future and "weights" in replaced_parts(first_future(store), future)
+    return f"{_PATH}-{future.hashes['weights']}" if future and is_new else _PATH
 
 
 def sources_of_a_fork(parent: Parent, model: Model, position: int) -> Inherited:
@@ -57,12 +80,17 @@ def sources_of_a_fork(parent: Parent, model: Model, position: int) -> Inherited:
 
 
 def read_mixture(store: Store) -> MixtureRecord | None:
-    if (data := store.get(_PATH, _LARGEST)) is None:
+    revisions = ledger.read(store).revisions
+    return _read(store, _path_for(store, revisions[-1].future) if revisions else _PATH)
+
+
+def _read(store: Store, path: str) -> MixtureRecord | None:
+    if (data := store.get(path, _LARGEST)) is None:
         return None
     try:
         return msgspec.json.decode(zlib.decompress(data), type=MixtureRecord)
     except (zlib.error, msgspec.DecodeError):
-        raise Damaged(f"The run's record is damaged: {_PATH} cannot be read. {_REMEDY}") from None
+        raise Damaged(f"The run's record is damaged: {path} cannot be read. {_REMEDY}") from None
 
 
 def check_record(store: Store, run: RunRecord) -> None:

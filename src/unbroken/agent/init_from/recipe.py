@@ -57,11 +57,15 @@ class RecipeChange:
     """The labels of the `first_values` that differ."""
     is_same_job: bool = False
     """Whether the fork has the very code, arguments and variables that the parent has pinned."""
+    is_rescheduled: bool = False
+    """Whether a resume has replaced the parent's `lr_scheduler`. The checkpoint may then be of an earlier one."""
 
     @property
     def has_same_schedule(self) -> bool:
         """As far as the fingerprints show."""
         parent, fork = self.parent, self.fork
+        if self.is_rescheduled:
+            return False
         if any(label.startswith("lr_scheduler") for label in self.new_first_values):  # Such as a private milestone.
             return False
         has_same_samples = all(fork.rates.get(step, rate) == rate for step, rate in parent.rates.items())

@@ -20,6 +20,7 @@ from unbroken.preflight.checks.dataset import first_batch_hashes, unqueued_secon
 
 _TRIAL_BATCHES, _TRIAL_SECONDS = 8, 0.25
 """How many micro-batches are loaded to look for files and for padding, and for how long at most."""
+_HELD_OUT_BATCHES = 32
 
 
 class Unreadable(Exception):
@@ -70,6 +71,12 @@ class BatchReader:
         with suppress(Unreadable):
             for number in range(_TRIAL_BATCHES):
                 self._load(partial(load_batch, self.model, self._trial_order, keyed(number) % steps + 1, 0), end)
+
+    def load_held_out_from_all_over(self) -> None:
+        count = self.held_out_batches
+        for number in range(0, count, count // _HELD_OUT_BATCHES + 1):
+            with suppress(Unreadable):
+                self.held_out(number + 1)
 
     def look_for_padding(self) -> None:
         """If the first batches have uninitialised bytes, all batches are loaded into zeroed memory from now on."""

@@ -16,7 +16,7 @@ import msgspec
 from msgspec.structs import replace
 
 from unbroken.agent.fork_client import DataCheckRole, DataFinding, DataNotReproducible
-from unbroken.agent.init_from.mixtures import record_mixture
+from unbroken.agent.init_from.mixtures import check_past_turns, record_mixture
 from unbroken.agent.preflight_runner.batch_reader import BatchReader, Unreadable
 from unbroken.agent.preflight_runner.loaded_job import LoadedJob, load_noting_inputs
 from unbroken.agent.preflight_runner.recorded_inputs import InputCheck
@@ -26,11 +26,12 @@ from unbroken.checkpoint.records import pins
 from unbroken.checkpoint.records.fingerprints import HashList
 from unbroken.checkpoint.records.pins import Baseline
 from unbroken.checkpoint.records.run import read_bits
+from unbroken.checkpoint.records.texts import first_future
 from unbroken.checkpoint.store import StoreError, open_store
 from unbroken.checkpoint.store.timeouts import for_host
 from unbroken.data.data_paths import DataPaths
 from unbroken.data.job_reads import hash_reads, stamps_of_reads
-from unbroken.data.memory import DataInMemory
+from unbroken.data.memory import DataInMemory, names_of
 from unbroken.data.modules import imported_code, library_versions
 from unbroken.data.names import translation
 from unbroken.data.pins import (
@@ -53,6 +54,7 @@ from unbroken.events import Failed, Pins
 from unbroken.job import PAST_STEPS, Job, way_on
 from unbroken.numerics.digests import digest
 from unbroken.numerics.fork_start import with_fork_start
+from unbroken.numerics.future import Part, replaced_parts
 from unbroken.preflight.fingerprint import Samples, example_of
 
 K = TypeVar("K")
@@ -67,6 +69,7 @@ _TRIAL_SECONDS = 0.5
 """How far the loading may fall behind that pace. It gives up then, so a large data set costs little more than this."""
 _PINNED_SHARE = 0.1
 """The share of those two times that data gets whose pins do not depend on these loads."""
+_NUMBERS = "the numbers that it holds"
 _DROP_IT = "If that is a rank, a folder, a time or an id of the process, drop it in `collate`"
 
 
@@ -98,8 +101,9 @@ def check_inputs(role: DataCheckRole, timeout: float, answer: int, early: Loaded
         check_weights(check.model)
         if unknown_until:
             _refuse_unless_trusted(job, f"the run has only samples of its learning rates up to step {unknown_until}")
+        check_past_turns(store, check.model, role.samples.future, recorded.trained)
         plan = check.run(role.is_edited)
-        record_mixture(store, record_of(check.model, loads=not role.is_brief))
+        record_mixture(store, record_of(check.model, loads=not role.is_brief), role.samples.future)
     except StoreError as error:
         report(DataFinding("store error", str(error)))
     except Damaged as error:
@@ -151,8 +155,13 @@ class DataCheck:
         others = imported_code(), memory.settings, stamps_of_reads(job, loaded.read, reads)
         self._numbers, self._loader = memory.numbers, memory.numbers + digest(repr(others).encode())
         """The hash of all that turns the data into examples and is not pinned. It begins with that of the numbers."""
-        self._parts = {"its numbers": memory.numbers, "its texts": memory.words} | library_versions()
-        """What may alter the examples, as a moved file or a new comment in the code does not."""
+        self._parts = {_NUMBERS: memory.numbers_of_past, "its strings": memory.words_of_past} | library_versions()
+        """What may alter the examples so far, as a moved file or a new comment in the code does not."""
+        self._older_parts = {"its numbers": memory.numbers, "its texts": memory.words}
+        """Earlier versions stored these instead, which take in the held-out sets and a mixture's weights."""
+        self._replaced: list[Part] = []
+        """The parts of the job's future that are not those of the baseline."""
+        self._held_out_files: set[str] = set()
         self._run_s_loader, self._run_s_parts, self._is_edited = "", dict[str, str](), False
 
     @property
@@ -164,7 +173,7 @@ class DataCheck:
         self._is_edited = is_edited
         plan = self._compare_or_pin()
         is_the_only_one = not (self._recorded.others_are_training or self._is_brief)
-        if is_the_only_one and (self._has_new_loader or not self._run_s_parts):
+        if is_the_only_one and (self._has_new_loader or _NUMBERS not in self._run_s_parts):
             pins.write_loader(self._store, self._loader, self._parts)
         elif self._has_new_loader:
             pins.write_loader(self._store, self._numbers, self._run_s_parts)
@@ -179,6 +188,8 @@ class DataCheck:
         while True:
             number, baseline = pins.read_baseline(self._store)
             expected, mends = baseline or self._older_baseline(), 0.0
+            self._replaced = replaced_parts(expected.future or first_future(self._store), self._samples.future)
+            expected = expected.apart_from(self._replaced)
             loader, self._run_s_parts = pins.read_loader(self._store)
             self._run_s_loader = loader or expected.loader
             try:
@@ -188,7 +199,9 @@ class DataCheck:
             except Refused as difference:
                 mends = self._check_mend(expected, difference)
             taken = replace(self._take_baseline(), since=expected.since, mends=mends, job_reads=self._plan.job_reads)
-            if pins.create_baseline(self._store, number + 1, replace(taken, loader=self._loader)):
+            if pins.create_baseline(
+                self._store, number + 1, replace(taken, loader=self._loader, future=self._samples.future)
+            ):
                 return self._plan_with(taken.files)
 
     def _find_unseen_reads(self, job: Job, named: Iterable[str], timeout: float, directory: str) -> Suffixes:
@@ -217,7 +230,10 @@ class DataCheck:
         return replace(older, steps=steps, held_out=held_out) if is_comparable else older
 
     def _compare(self, expected: Baseline, pinned: Pins, has_pins: bool) -> DataPlan:
-        names, paths = translation(self._anchors, expected.anchors), translation(expected.anchors, self._anchors)
+        if "evaluation" in self._replaced:  # A new held-out file is no copy of the old one.
+            self._held_out_files = self._only_held_out() - expected.anchors.keys()
+        anchors = {path: size for path, size in self._anchors.items() if path not in self._held_out_files}
+        names, paths = translation(anchors, expected.anchors), translation(expected.anchors, anchors)
         self._watch.plan = replace(self._plan, names=names, paths=paths)
         self._watch.know(pinned)
         caches = {names(path): WRITTEN for path in self._used.written}
@@ -236,6 +252,15 @@ class DataCheck:
             self._compare_memory(expected)
         self._judge_gaps(expected, has_pins, skipped)
         return self._plan_with(dict(islice(pinned.items(), MOST_REMEMBERED)) | found)
+
+    def _only_held_out(self) -> set[str]:
+        """The files that loads from all over the held-out sets read, and those of the data set do not."""
+        used = []
+        for load in (self._reader.load_held_out_from_all_over, self._reader.load_from_all_over):
+            self._watch.take_used()
+            load()
+            used.append(set(anchors_of(self._watch.take_used().paths())))
+        return used[0] - used[1]
 
     def _pins_vouch(self, expected: Baseline, has_all_files: bool) -> bool:
         """Whether the same code will read the same data, so that there is no need to load any batch again."""
@@ -257,15 +282,17 @@ class DataCheck:
 
     def _compare_memory(self, expected: Baseline) -> None:
         """The same data may have other names, if those contain a path."""
-        run, here = expected.memory, self._plan.memory or {}
-        if name := _first_difference(run, here) or min(filter(None, _unmatched(run, here)), default=""):
+        run, here, free = expected.memory, self._plan.memory or {}, names_of(self._replaced)
+        pinned = {name: hashed for name, hashed in run.items() if not name.startswith(free)}
+        if name := _first_difference(pinned, here) or min(filter(None, _unmatched(run, here, free)), default=""):
             raise Refused(
                 f"the data set differs: `{name}`, which job() has read or generated, is not what the run began with. "
                 "Put the run's data back, or fork the run with --init-from"
             )
         # A job with a cache reads fewer files at its second load, so only a file in place of another counts.
         replaced, replacing = _unmatched(expected.job_reads, self._plan.job_reads)
-        if file := _first_difference(expected.job_reads, self._plan.job_reads) or (replaced and replacing):
+        swapped = replacing if replaced and "evaluation" not in self._replaced else ""
+        if file := _first_difference(expected.job_reads, self._plan.job_reads) or swapped:
             raise Refused(describe_change(f"{file}, which job() reads,"))
 
     def _compare_recorded_steps(self, expected: Baseline, has_pins: bool) -> int:
@@ -301,14 +328,18 @@ class DataCheck:
             return
         elif self._is_edited and not self._is_brief and (change := self._unpinned_change(expected)):
             raise Refused(f"the data set has {change} now, and {too_late}")
-        elif part := _first_difference(self._run_s_parts, self._parts):
+        elif part := _first_difference(self._run_s_parts, self._parts | self._older_parts):
             _refuse_unless_trusted(job, f"the data set runs with a change of {part}, and {too_late}")
 
     def _unpinned_change(self, expected: Baseline) -> str:
         """What a new `steps` or a new path has changed beyond the place of the run's files, or ""."""
-        if not self._run_s_loader.startswith(self._numbers):
+        if (
+            not self._run_s_loader.startswith(self._numbers)
+            and self._run_s_parts.get(_NUMBERS) != self._parts[_NUMBERS]
+        ):
             return "other settings"
-        is_the_run_s = [self._watch.plan.names(path) in expected.anchors for path in self._plan.loaded_with_job]
+        loaded = () if "evaluation" in self._replaced else self._plan.loaded_with_job
+        is_the_run_s = [self._watch.plan.names(path) in expected.anchors for path in loaded]
         reads_the_run_s = any(self._watch.plan.names(path) in expected.anchors for path in self._anchors)
         return "" if all(is_the_run_s) and (reads_the_run_s or not self._anchors) else "other files"
 
@@ -384,11 +415,13 @@ def _first_difference(expected: Mapping[K, object], found: Mapping[K, object]) -
     return next((key for key, value in expected.items() if found.get(key, value) != value), None)
 
 
-def _unmatched(run: Mapping[str, object], here: Mapping[str, object]) -> tuple[str, str]:
-    """For each side, the first name whose contents the other lacks under any name, or ""."""
-    of_run, of_host = set(run.values()), set(here.values())
-    gone = min((name for name in run if run[name] not in of_host), default="")
-    return gone, min((name for name in here if here[name] not in of_run), default="")
+def _unmatched(run: Mapping[str, object], here: Mapping[str, object], free: tuple[str, ...] = ()) -> tuple[str, str]:
+    """For each side, the first name whose contents the other lacks under any name, or "". None begins with `free`."""
+
+    def first(own: Mapping[str, object], others: set[object]) -> str:
+        return min((name for name in own if own[name] not in others and not name.startswith(free)), default="")
+
+    return first(run, set(here.values())), first(here, set(run.values()))
 
 
 def _or_zero(load: Callable[[], int]) -> int:

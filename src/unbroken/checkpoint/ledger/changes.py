@@ -9,6 +9,7 @@ import msgspec
 
 from unbroken.comm.messages import Scope, SequenceNumber
 from unbroken.events import Claim, Failed, Started
+from unbroken.numerics.future import Future, Part, describe_parts
 
 Outcome = Literal["stopped", "finished", "failed"]
 
@@ -41,6 +42,21 @@ class Launch(_Change, frozen=True, tag="launch"):
     course: NewCourse | None = None
     metrics: str | None = ""
     """`JobTexts.metrics`. None from a host without workers, which computes none."""
+
+
+class Revise(_Change, frozen=True, tag="revise"):
+    """The job has another future. It comes with the launch that brings it, or is made by `reference`."""
+
+    future: Future
+    parts: tuple[Part, ...]
+    """Those that it replaces."""
+    step: int
+    """The last that the run had trained. What earlier generations record of later steps does not count."""
+    before: int
+    """The generations below this one had an earlier future."""
+
+    def describe(self) -> str:
+        return f"a resume changed {describe_parts(self.parts)} after step {self.step}"
 
 
 class SetMetrics(_Change, frozen=True, tag="set metrics"):
@@ -203,6 +219,7 @@ Change = (
     | KeepForGood
     | SpendFlags
     | SetMetrics
+    | Revise
     | WithdrawKeep
     | Recover
     | GoBack

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from unbroken.checkpoint.ledger import changes as c
 from unbroken.comm.messages import first_generation, first_term
 from unbroken.events import Claim, Started
+from unbroken.numerics.future import Part
 
 
 class Head(NamedTuple):
@@ -126,6 +127,7 @@ class LedgerState(msgspec.Struct, frozen=True, omit_defaults=True):
     failure: c.End | None = None
     """The ending with which the run failed, until the next launch."""
     courses: tuple[c.NewCourse, ...] = ()
+    revisions: tuple[c.Revise, ...] = ()
     old_retractions: tuple[Retraction, ...] = ()
     old_goings_back: tuple[int, ...] = ()
     """What lost entries or versions without timelines retracted, and the steps that those versions went back to."""
@@ -183,6 +185,14 @@ class LedgerState(msgspec.Struct, frozen=True, omit_defaults=True):
         """For the checks of a job's data and rates. These must still fit the steps that may yet come back."""
         return replace(self, timelines=tuple(replace(timeline, is_pending=False) for timeline in self.timelines))
 
+    @property
+    def schedule(self) -> int:
+        """`ForkStart.schedule`."""
+        return len(self.revisions_of("lr_scheduler"))
+
+    def revisions_of(self, part: Part) -> list[c.Revise]:
+        return [revision for revision in self.revisions if part in revision.parts]
+
     def checkpoint(self, step: int) -> c.Save | None:
         """One that counts, or that was set aside."""
         return next((save for save in (*self.checkpoints, *self.set_aside) if save.step == step), None)
@@ -193,7 +203,8 @@ class LedgerState(msgspec.Struct, frozen=True, omit_defaults=True):
 
     def is_off_course(self, generation: int, step: int) -> bool:
         """Whether a later launch than this generation's has given the step other rates or another batch."""
-        return any(generation < course.before and step >= course.first_step for course in self.courses)
+        is_revised = any(generation < one.before and step > one.step for one in self.revisions)
+        return is_revised or any(generation < course.before and step >= course.first_step for course in self.courses)
 
     def is_abandoned(self, timeline: int, step: int) -> bool:
         """Whether the run has gone back to before `step` since it was on `timeline`."""
@@ -212,6 +223,8 @@ def apply(state: LedgerState, change: c.Change) -> LedgerState:
             return replace(state, launch=change, courses=courses, failure=None, earlier_keep=None)
         case c.SetMetrics():
             return replace(state, launch=state.launch and replace(state.launch, metrics=change.metrics))
+        case c.Revise():
+            return replace(state, revisions=(*state.revisions, change))
         case c.Save():
             return _mark_permanent(_save(state, change))
         case c.Prune():

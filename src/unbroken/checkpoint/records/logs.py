@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from unbroken import strict_json
 from unbroken.checkpoint import ledger
 from unbroken.checkpoint.ledger.state import LedgerState, Retraction
-from unbroken.checkpoint.records.results import RecordedResults, binding_results, computed_in
+from unbroken.checkpoint.records.results import RecordedResults, binding_results, computed_in, without_evaluations
 from unbroken.checkpoint.store import Store
 from unbroken.comm.messages import first_generation, first_term, term_of, timeline_of
 from unbroken.errors import Damaged
@@ -160,6 +160,11 @@ def read_terms(store: Store) -> list[list[Event]]:
     ]
 
 
+def count_terms(store: Store, before: int) -> int:
+    """How many of `read_terms` are of generations below this one. They come first."""
+    return sum(_generation_of_log(log[0]) < before for log in _History(store).logs())
+
+
 def coordinators(store: Store) -> list[int]:
     """The first generations of those that have a log, oldest first."""
     return [_generation_of_log(paths[0]) for paths in _by_log(_list(store, "history"))]
@@ -228,7 +233,11 @@ def read_recorded_results(store: Store, step: int, skip: Skip, state: LedgerStat
     `state`, if it checks afterwards that no timeline has begun since.
     """
     history = _History(store, state)
-    tails = [history.standing(log[0], _read_since(history, log, step, skip)) for log in history.logs()]
+    since = max((one.before for one in history.state.revisions_of("evaluation")), default=0)
+    tails = []
+    for log in history.logs():
+        events = history.standing(log[0], _read_since(history, log, step, skip))
+        tails.append(events if _generation_of_log(log[0]) >= since else without_evaluations(events))
     doubt = history.state.doubt
     return binding_results(chain.from_iterable(tails), doubt.first if doubt else None)
 

@@ -5,7 +5,7 @@ steps have added. N rises by one each time the data is mended, and only the high
 """
 
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from itertools import islice
 
 import msgspec
@@ -18,6 +18,8 @@ from unbroken.checkpoint.store import Store
 from unbroken.data.pins import add_pins, changed_keys, describe_change
 from unbroken.errors import Refused
 from unbroken.events import Event, LaidOut, Pins, Stepped
+from unbroken.numerics.future import Future, Part
+from unbroken.preflight.fingerprint import unaffected_examples
 
 FOLDER = "pins"
 _LOADER = f"{FOLDER}/loader"
@@ -46,6 +48,22 @@ class Baseline(msgspec.Struct, frozen=True):
     """What `hash_reads` has found."""
     loader: str = ""
     """That host's `read_loader`, for those that start before it has been written."""
+    future: Future | None = None
+
+    def apart_from(self, replaced: Collection[Part]) -> "Baseline":
+        """Without the examples and the batches that these parts of the job decide."""
+        first_batch = {
+            name: hashed
+            for name, hashed in self.first_batch.items()
+            if ("evaluation" if name.startswith("held-out") else "weights") not in replaced
+        }
+        return replace(
+            self,
+            examples=unaffected_examples(self.examples, replaced),
+            first_batch=first_batch,
+            steps={} if "weights" in replaced else self.steps,
+            held_out={} if "evaluation" in replaced else self.held_out,
+        )
 
 
 class _Added(msgspec.Struct):

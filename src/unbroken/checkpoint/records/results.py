@@ -84,6 +84,11 @@ def without_metrics(event: E) -> E:
     return event
 
 
+def without_evaluations(events: Iterable[Event]) -> list[Event]:
+    kept = (event for event in events if not isinstance(event, Evaluated))
+    return [replace(event, held_out=0, evaluated=None) if isinstance(event, Stepped) else event for event in kept]
+
+
 def computed_in(event: Stepped | Evaluated | Saved | Restored | Finished) -> int:
     """The step with which an event is retracted. An evaluation is computed in the step after the one it is about."""
     return event.step + 1 if isinstance(event, Evaluated) else event.step

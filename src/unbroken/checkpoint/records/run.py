@@ -1,5 +1,6 @@
 """The small JSON files that say which run a store holds, and how the run is doing."""
 
+import math
 import secrets
 from collections.abc import Callable
 from contextlib import suppress
@@ -16,12 +17,20 @@ from unbroken.checkpoint.origin import Origin
 from unbroken.checkpoint.records import checked_json, fingerprints, pins
 from unbroken.checkpoint.records.logs import read_recorded_results, state_for_checks
 from unbroken.checkpoint.records.model_record import record_definitions, record_model
-from unbroken.checkpoint.records.texts import TextPin, count_texts, has_trained, texts_path
+from unbroken.checkpoint.records.texts import (
+    TextPin,
+    count_texts,
+    current_future,
+    first_future,
+    has_trained,
+    texts_path,
+)
 from unbroken.checkpoint.store import Owner, Store, open_store
 from unbroken.comm.messages import timeline_of
 from unbroken.errors import Damaged, Refused
 from unbroken.events import Failed, LaidOut
 from unbroken.numerics.data_order import DataOrder, first_step_of_another_size, longer_of
+from unbroken.numerics.future import Future, describe_parts, replaced_parts
 from unbroken.numerics.job_file import JobFile
 from unbroken.numerics.rate_hashes import RateHashes
 from unbroken.preflight.fingerprint import (
@@ -30,6 +39,8 @@ from unbroken.preflight.fingerprint import (
     PreflightResult,
     bits_differences,
     job_differences,
+    unaffected_examples,
+    with_schedule_of,
 )
 
 T = TypeVar("T")
@@ -134,26 +145,49 @@ def register_run(
             check_pins_exist(store, run)
         bits, here = _write_once(store, _BITS, preflight.bits, run.first_step), preflight.bits
         # If only examples differ, `changed_inputs` knows whether they have been mended.
+        differences = other_bits(store, bits, preflight)
         if not changed_inputs or any(bits_differences(msgspec.structs.replace(bits, examples={}), here)):
-            _refuse(_explained(list(bits_differences(bits, here)), preflight))
-        _match_texts(store, run, preflight, changed_inputs, list(bits_differences(bits, here)))
+            _refuse(_explained(differences, preflight))
+        _match_texts(store, run, preflight, changed_inputs, differences)
+        if here.without_schedule and not bits.without_schedule:  # An earlier version began the run.
+            store.put(_BITS, _encode(msgspec.structs.replace(bits, without_schedule=here.without_schedule)))
         record_model(store, preflight.model_record)
         record_definitions(store, preflight.definitions)
     return run
 
 
+def other_bits(store: Store, bits: BitsIdentity, preflight: PreflightResult) -> list[str]:
+    """`bits_differences`, for a job that may have another future than the run began with."""
+    if not any(bits_differences(bits, preflight.bits)):
+        return []
+    examples = unaffected_examples(bits.examples, replaced_parts(first_future(store), preflight.texts.future))
+    return list(bits_differences(msgspec.structs.replace(bits, examples=examples), preflight.bits))
+
+
 def _differences_so_far(store: Store, run: RunRecord, preflight: PreflightResult) -> list[str]:
     """Later steps may have other rates and sizes, if the history shows that this job has the rates of all so far."""
-    if not (differences := list(job_differences(run.job, preflight.job))):
+    job, here = run.job, preflight.job
+    if not any(job_differences(job, here)):
         return []
-    trained, rates = _last_step(store, run)
-    if trained > run.first_step and not (rates and rates == preflight.rates.after(trained)):
+    trained, rates = last_step(store, run)
+    has_the_rates = trained == run.first_step or bool(rates and rates == preflight.rates.after(trained))
+    was, now = current_future(store), preflight.texts.future
+    if was and now:
+        job = msgspec.structs.replace(job, held_out=here.held_out)
+    if was and now and now.may_replace(was, "lr_scheduler"):
+        first = preflight.rates.first_difference(fingerprints.read_rates(store) or RateHashes())
+        if has_the_rates:
+            job = with_schedule_of(job, here)
+        elif first and first <= trained:
+            only = f"lr_scheduler gives step {first} other rates. Only those after step {trained} may change"
+            return list(job_differences(with_schedule_of(job, here), here, trained)) or [only]
+    if not has_the_rates:
         # Then there are only samples, so the next one after the trained steps must agree as well.
-        trained = min((step + 1 for step in run.job.rates if step + 1 >= trained), default=trained)
-    return list(job_differences(run.job, preflight.job, trained)) if trained else differences
+        trained = min((step + 1 for step in job.rates if step + 1 >= trained), default=trained)
+    return list(job_differences(job, here, trained or math.inf))
 
 
-def _last_step(store: Store, run: RunRecord) -> tuple[int, int]:
+def last_step(store: Store, run: RunRecord) -> tuple[int, int]:
     """The last that is saved or recorded, and the running hash of its rates, or 0."""
     state = state_for_checks(store)
     saved = max(run.first_step, state.newest_step)
@@ -188,7 +222,7 @@ def record_job_file(store: Store, preflight: PreflightResult) -> None:
 def update_run_record(store: Store, preflight: PreflightResult, is_first: bool = False) -> None:
     """For a host that has passed every check. It may have raised `steps`, or be the first to write in this format.
 
-    Only a host that `is_first` in its launch may bring other rates or sizes for the steps to come.
+    Only a host that `is_first` in its launch may bring other rates, sizes or evaluations for the steps to come.
     """
     if not (run := read_run(store)):
         return
@@ -198,7 +232,8 @@ def update_run_record(store: Store, preflight: PreflightResult, is_first: bool =
         resized = first_step_of_another_size(job.order, here.order)
         earliest = min(filter(None, (resized, job.resized_from)), default=None)
         order = here.order if resized else job.order
-        job = msgspec.structs.replace(job, rates=here.rates, order=order, resized_from=earliest)
+        job = msgspec.structs.replace(job, order=order, resized_from=earliest, held_out=here.held_out)
+        job = with_schedule_of(job, here)
     job = msgspec.structs.replace(job, rates=job.rates | here.rates, order=longer_of(job.order, here.order))
     if job.format < here.format:
         older_hosts.stop_coordinators(store, job.format)
@@ -219,6 +254,15 @@ def agree_on_rates(store: Store, rates: RateHashes, is_first: bool) -> None:
         _refuse([f"the learning rate of step {step} is not the one that the run's other hosts have"])
     if rates != theirs and (is_first or theirs == RateHashes() or rates.end > theirs.end):
         fingerprints.write_rates(store, rates)
+
+
+def agree_on_future(store: Store, state: ledger.LedgerState, future: Future | None) -> None:
+    """For a host that joins a launch."""
+    if parts := replaced_parts(current_future(store, state), future):
+        raise Refused(
+            f"This host's job differs from that of the hosts that are training, in {describe_parts(parts)}. Give it "
+            "their job, or stop all hosts and then resume with this one."
+        )
 
 
 def open_registered(location: str, run: str) -> Store:
@@ -373,8 +417,8 @@ def _match_texts(
             empty = msgspec.structs.replace(launch, id=secrets.token_hex(16), course=None, metrics=None)
             ledger.Ledger(store).begin(empty, replacing=launch)
             continue
-        unproven_until = _last_step(store, run)[0] if pin.pins_less_than(preflight.texts) else 0
-        edited_at = max(_last_step(store, run)[0], ended.step if ended else 0) if edits else 0
+        unproven_until = last_step(store, run)[0] if pin.pins_less_than(preflight.texts) else 0
+        edited_at = max(last_step(store, run)[0], ended.step if ended else 0) if edits else 0
         if pin.create(preflight.texts, unproven_until, edited_at):
             return
 

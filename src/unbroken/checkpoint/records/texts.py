@@ -13,6 +13,7 @@ from unbroken.checkpoint.records import checked_json
 from unbroken.checkpoint.store import Store
 from unbroken.errors import Refused
 from unbroken.job_arguments import split_settings, value_like
+from unbroken.numerics.future import Future
 from unbroken.numerics.job_file import JobFile
 from unbroken.preflight.fingerprint import PreflightResult
 from unbroken.preflight.texts.changes import Changes, JobTexts, Text, compare
@@ -51,6 +52,16 @@ def last_step_of_another_job(store: Store) -> int:
 def has_changed_metrics(store: Store) -> bool:
     """Whether a resume has edited the loss's metrics. Two values under one name then need not agree."""
     return len({pin.job.metrics for pin in _pins(store) if pin.job.inputs}) > 1  # Older pins have no such hash.
+
+
+def first_future(store: Store) -> Future | None:
+    """The run's until its first `Revise`. A later pin proves nothing, since its host may have been turned away."""
+    return next((pin.job.future for pin in _pins(store) if pin.job.future), None)
+
+
+def current_future(store: Store, state: ledger.LedgerState | None = None) -> Future | None:
+    revisions = (state or ledger.read(store)).revisions
+    return revisions[-1].future if revisions else first_future(store)
 
 
 def _pins(store: Store) -> list[_Pinned]:

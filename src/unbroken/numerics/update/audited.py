@@ -5,12 +5,16 @@ They need no stand-ins during an update, so they cost nothing extra.
 
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
+from types import FunctionType
 from typing import Any
 
 from torch import Tensor, optim
 from torch.optim import Optimizer, swa_utils
 from torch.optim.lr_scheduler import LRScheduler
 
+from unbroken.numerics.rate_hashes import SCHEDULED
+from unbroken.numerics.update.code_names import keys_assigned_in
+from unbroken.numerics.update.libraries import is_trusted
 from unbroken.numerics.update.reach import Reach, patched_step
 from unbroken.torch_private import (
     has_step_hooks,
@@ -57,16 +61,44 @@ def is_audited(optimizers: Sequence[Optimizer], schedulers: Sequence[LRScheduler
 
 def only_schedules(optimizers: Sequence[Optimizer], schedulers: Sequence[LRScheduler]) -> bool:
     """Whether the only code of the job's is in schedulers that never look at a parameter, as most do not."""
-    held = [
+    code = Reach({"": _held_by(schedulers, optimizers)})
+    return not _may_see_parameters(code) and _is_kept_from_parameters(optimizers, schedulers, code)
+
+
+def kind_of_schedule(optimizers: Sequence[Optimizer], schedulers: Sequence[LRScheduler], builder: object) -> str:
+    """For `Future.kinds`. Empty unless the schedulers do nothing but set the rates, and nothing else sets those.
+
+    Only then do the rates of the steps so far vouch for a new schedule, and a replay gives all of its state.
+    `builder` is the job's `lr_scheduler`.
+    """
+    scheduling = Reach({"": (builder, *_held_by(schedulers, optimizers))}, with_constructors=True)
+    optimizing = Reach({"": tuple(optimizers)})
+    does_more = _may_see_parameters(scheduling) or any(name.endswith("_hook") for name in scheduling.names)
+    does_more |= not _assigned_keys(scheduling) <= {*SCHEDULED, "initial_lr"}
+    has_help = any(id(one) in optimizing.things for one in schedulers)
+    has_help |= not _assigned_keys(optimizing).isdisjoint(SCHEDULED)
+    if does_more or has_help or not schedulers:
+        return ""
+    return "PyTorch's" if all(map(is_stock_scheduler, schedulers)) else "the job's"
+
+
+def _held_by(schedulers: Sequence[LRScheduler], optimizers: Sequence[Optimizer]) -> tuple[object, ...]:
+    return tuple(
         item
         for scheduler in schedulers
         for value in (type(scheduler), *vars(scheduler).values())
         for item in (value if isinstance(value, list) else [value])
         if not any(item is one for one in (*optimizers, *schedulers))
-    ]
-    code = Reach({"": tuple(held)})
-    may_look = code.computes_names or "params" in code.texts or not _WAYS_TO_PARAMETERS.isdisjoint(code.names)
-    return not may_look and _is_kept_from_parameters(optimizers, schedulers, code)
+    )
+
+
+def _may_see_parameters(code: Reach) -> bool:
+    return code.computes_names or "params" in code.texts or not _WAYS_TO_PARAMETERS.isdisjoint(code.names)
+
+
+def _assigned_keys(code: Reach) -> set[str]:
+    functions = (one for one in code.things.values() if isinstance(one, FunctionType) and not is_trusted(one))
+    return {key for function in functions for key in keys_assigned_in(function.__code__) if isinstance(key, str)}
 
 
 def functions_of(schedulers: Sequence[LRScheduler]) -> dict[str, Any]:

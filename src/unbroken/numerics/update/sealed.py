@@ -1,7 +1,9 @@
 """One layer state's optimizers and schedulers: how they are made, stepped, saved and restored."""
 
+import copy
 import inspect
 import math
+import warnings
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager, nullcontext
 from functools import partial
@@ -14,11 +16,12 @@ from torch.optim import Optimizer, SparseAdam
 
 from unbroken.job import Job
 from unbroken.numerics.calls import Calls
-from unbroken.numerics.digests import NOTES, PLACES
+from unbroken.numerics.digests import NOTES, PLACES, SCHEDULE
 from unbroken.numerics.fork_start import fork_start_of
 from unbroken.numerics.names import describe_state
 from unbroken.numerics.own_names import renamed
 from unbroken.numerics.planned_optimizer import optimizer_function, plain_names, plan_of, stand_in
+from unbroken.numerics.rate_hashes import SCHEDULED
 from unbroken.numerics.state import EXTRA, State, read_json, write_json
 from unbroken.numerics.update import audited, libraries
 from unbroken.numerics.update.building import build
@@ -69,6 +72,7 @@ class SealedUpdate:
         self._subject = f"The optimizer of {self._described}"
         self._rehearsals: Rehearsals | None = None
         self._call_notes: CallNotes | None = None
+        self._schedule = fork_start_of(job).schedule
         with self.naming():
             self._build(with_stand_ins=is_guarded or not self._plan.is_alike)
             self._seal(is_guarded)
@@ -158,6 +162,27 @@ class SealedUpdate:
                 scheduler.step()
         self.built.make_numbers_plain()
 
+    def reset_schedule(self) -> None:
+        """The schedulers and the groups' rates become as they were built."""
+        if self.graph:
+            self.graph.restore({"objects": {}, "memory": {}}, [], {}, lambda label: not _is_scheduler_s(label))
+        else:
+            self.stock_state.set_schedulers([{} for _ in self.stock_state.as_built])
+        for group, built in zip(self.groups(), self._built_rates, strict=True):
+            for key, value in built.items():
+                group[key] = group[key].copy_(value) if isinstance(group.get(key), Tensor) else copy.copy(value)
+
+    def replay_schedule(self, steps: int) -> None:
+        """Takes the schedulers, which are as they were built, past so many steps."""
+        with warnings.catch_warnings(action="ignore"):  # PyTorch warns that no update was made.
+            for number in range(1, steps + 1) if self.built.schedulers else ():
+                self.step_schedulers(number)
+
+    def has_the_schedule_of(self, saved: State) -> bool:
+        """False if a resume has replaced `lr_scheduler` since that state was made."""
+        note = saved.get(SCHEDULE + self.name)
+        return not self.built.schedulers or self._schedule <= (0 if note is None else read_json(note))
+
     def check_frozen(self) -> None:
         self._frozen.check()
         if not self.runs_job_code and any(global_step_hooks()):
@@ -173,6 +198,8 @@ class SealedUpdate:
 
     def record(self, tensors: State) -> dict[str, Any]:
         """The state as JSON, with its tensors moved into `tensors`."""
+        if self._schedule:
+            tensors[SCHEDULE + self.name] = write_json(self._schedule)
         if self.graph is None:
             return self.stock_state.record(tensors)
         with self.naming():
@@ -189,8 +216,8 @@ class SealedUpdate:
             return self.stock_state.restore(record, tensors, with_schedulers)
         with self.naming():
             orders = read_json(tensors[NOTES + self.name])
-            skipped = () if with_schedulers else (SCHEDULER, f"memory of {SCHEDULER}")
-            return self.graph.restore(record["update"], orders, tensors, lambda label: label.startswith(skipped))
+            is_skipped = (lambda _: False) if with_schedulers else _is_scheduler_s
+            return self.graph.restore(record["update"], orders, tensors, is_skipped)
 
     def drop_guard(self) -> None:
         """For a run that format 2 began, whose checkpoints lack what the job's code keeps for other layers.
@@ -254,6 +281,7 @@ class SealedUpdate:
             self._refuse_foreign_values()
         self.stock_state = StockState(self.name, self.own, optimizers, schedulers)
         self._first_rates = {id(group): group.get("lr") for group in self.groups()}
+        self._built_rates = [_rates_of(group) for group in self.groups() if self._schedule]
         self.places = self._places()
         self.graph: Graph | None = None
         if self.built.has_stock_optimizers and not self.runs_job_code:
@@ -389,6 +417,15 @@ class SealedUpdate:
 
     def _hook_numbers(self) -> list[set[int]]:
         return [hook_numbers(parameter) for parameter in self.own.values()] if self.runs_job_code else []
+
+
+def _rates_of(group: Mapping[str, Any]) -> dict[str, Any]:
+    rates = {key: group[key] for key in SCHEDULED if key in group}
+    return {key: one.detach().clone() if isinstance(one, Tensor) else copy.copy(one) for key, one in rates.items()}
+
+
+def _is_scheduler_s(label: str) -> bool:
+    return label.startswith((SCHEDULER, f"memory of {SCHEDULER}"))
 
 
 def _gradient_like(parameter: Tensor) -> Tensor:

@@ -59,11 +59,14 @@ class StockState:
                     del group[key]
                 group.update(values)
         if with_schedulers and self._schedulers:
-            changes = unflatten(record["scheduler"], tensors, device)
-            for scheduler, built, changed in zip(self._schedulers, self.as_built, changes, strict=True):
-                for key in _real(vars(scheduler)):
-                    delattr(scheduler, key)
-                vars(scheduler).update(copy.deepcopy(built) | changed)
+            self.set_schedulers(unflatten(record["scheduler"], tensors, device))
+
+    def set_schedulers(self, changes: Sequence[dict[str, Any]]) -> None:
+        """Each scheduler becomes as it was built, but for its `changes`."""
+        for scheduler, built, changed in zip(self._schedulers, self.as_built, changes, strict=True):
+            for key in _real(vars(scheduler)):
+                delattr(scheduler, key)
+            vars(scheduler).update(copy.deepcopy(built) | changed)
 
 
 def settings_of(group: Mapping[str, Any]) -> dict[str, Any]:

@@ -9,6 +9,7 @@ from unbroken.data.mixture import Mixture
 from unbroken.device.arithmetic import REVISION
 from unbroken.job import Job
 from unbroken.numerics.batches import data_order, held_out
+from unbroken.numerics.future import Future, Part
 from unbroken.numerics.job_file import JobFile
 from unbroken.numerics.model import Model, tie_names
 from unbroken.numerics.names import HELD_OUT_SET, layer_name
@@ -18,6 +19,7 @@ from unbroken.preflight.fingerprint import (
     FORMAT,
     HELD_OUT_MIXTURE,
     NESTED_MIXTURE,
+    SCHEDULER_OF,
     BitsIdentity,
     JobIdentity,
     PreflightResult,
@@ -25,6 +27,7 @@ from unbroken.preflight.fingerprint import (
 from unbroken.preflight.profile import JobProfile, LayerProfile, Tie
 from unbroken.preflight.profiling.probe import LayerProbe
 from unbroken.preflight.profiling.signatures import builder_signature
+from unbroken.preflight.texts.changes import JobTexts
 
 _TIMING_NOISE = 1.6
 """Layers of one class and size whose times are within this factor of each other are taken to be equally fast."""
@@ -56,9 +59,24 @@ def assemble(
     identity = JobIdentity(FORMAT, file.arithmetic, profile.order, settings, rates, held, first_revision=REVISION)
     bits = BitsIdentity(*model.device.describe(), kernels, examples, {name: p.digest for name, p in by_name.items()})
     without_ramp = {name: probe.digest_without_ramp for name, probe in by_name.items() if probe.digest_without_ramp}
-    bits = msgspec.structs.replace(bits, without_ramp=without_ramp)
+    kinds = _replaceable_parts(job, probes)
+    unscheduled = {name: probe.digest_without_schedule for name, probe in by_name.items() if "lr_scheduler" in kinds}
+    bits = msgspec.structs.replace(bits, without_ramp=without_ramp, without_schedule=unscheduled)
+    as_built: dict[Part, str] = {"lr_scheduler": " ".join(probe.scheduler for probe in probes), "evaluation": str(held)}
+    texts = JobTexts(future=Future(as_built, kinds, held))
     record, defined = probes[0].model_record, tuple(probe.definition for probe in probes)
-    return PreflightResult(profile, identity, bits, file=file, model_record=record, definitions=defined)
+    return PreflightResult(profile, identity, bits, texts=texts, file=file, model_record=record, definitions=defined)
+
+
+def _replaceable_parts(job: Job, probes: Sequence[LayerProbe]) -> dict[Part, str]:
+    """`Future.kinds`."""
+    kinds: dict[Part, str] = {"evaluation": "any"}
+    if isinstance(job.dataset, Mixture):
+        kinds["weights"] = "any"
+    schedules = {kind for probe in probes for kind in probe.schedule_kinds}
+    if schedules and all(schedules):
+        kinds["lr_scheduler"] = " and ".join(sorted(schedules))
+    return kinds
 
 
 def sparse_dims(probes: Sequence[LayerProbe]) -> dict[str, int]:
@@ -82,7 +100,7 @@ def _settings(job: Job, probes: Sequence[LayerProbe]) -> dict[str, str]:
         settings[f"the optimizer of layer {index}"] = probe.optimizer
         settings |= probe.settings
         if job.lr_scheduler:
-            settings[f"the lr_scheduler of layer {index}"] = probe.scheduler
+            settings[f"{SCHEDULER_OF}{index}"] = probe.scheduler
     return settings
 
 

@@ -1,7 +1,9 @@
 """Probes one layer by itself: measures it, hashes what it computes, and runs the checks that need only that layer."""
 
+import re
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from typing import NamedTuple
 
 import msgspec
 import numpy
@@ -21,6 +23,8 @@ from unbroken.numerics.planned_optimizer import plan_of
 from unbroken.numerics.process_settings import process_settings
 from unbroken.numerics.state import CONVERTED, EXTRA
 from unbroken.numerics.tensors import Tensors
+from unbroken.numerics.update.audited import kind_of_schedule
+from unbroken.numerics.update.sealed import SealedUpdate
 from unbroken.preflight import definitions, model_library
 from unbroken.preflight.checks import counters
 from unbroken.preflight.checks import layers as checks
@@ -106,6 +110,9 @@ class LayerProbe(msgspec.Struct, frozen=True):
     """Whether an update lets any of the job's code see a parameter."""
     reads_step: bool = False
     digest_without_ramp: str = ""
+    digest_without_schedule: str = ""
+    schedule_kinds: tuple[str, ...] = ()
+    """`kind_of_schedule`, for each of its layer states that has an update."""
 
 
 def probe_layer(
@@ -159,7 +166,7 @@ def _probe(
     only_measures: bool,
 ) -> tuple[LayerProbe, Activations]:
     settings = process_settings()
-    constant_digest = _digest_without_ramp(model, index, inputs) if model.order.ramp else ""
+    without_ramp = _digests_without_ramp(model, index, inputs) if model.order.ramp else None
     build_layer(model, index)
     model_record, configuration = model_library.examine(model) if index == 0 else (b"", {})
     signature, definition = layer_signature(model, index, inputs), definitions.define(model, index)
@@ -172,7 +179,8 @@ def _probe(
     numbers = {f"`{label}` for layer {index}": value for label, value in own_numbers(states).items()}
     if model.put_in_eval_mode.get(index):
         numbers[OWN_MODES] = "called"
-    initial, digest_after_update = _fingerprint(model)
+    initial, digests_after_update = _fingerprint(model)
+    schedule_kinds = tuple(_kind_of_schedule(model, state.update) for state in states if state.update)
     before = checks.state_hashes(model) if any(state.has_own_optimizer for state in states) else initial
     rates = {group: rate for state in states for group, rate in initial_rates(model, state).items()}
 
@@ -215,15 +223,17 @@ def _probe(
         largest=max(first.largest_bytes, largest_recomputed),
         recomputed=recomputed,
     )
-    digest = digest_after_update(first.digest)
+    digests = digests_after_update(first.digest)
     scheduled = scheduled_kinds(model, states, known={kind for probe in earlier for kind in probe.schedules})
     schedules = {kind: scheduler_hashes(model, state) for kind, state in scheduled.items()}
     probe = LayerProbe(
         profile=profile,
         signature=signature,
         is_full=is_full,
-        digest=digest,
-        digest_without_ramp=constant_digest,
+        digest=digests.whole,
+        digest_without_ramp=without_ramp.whole if without_ramp else "",
+        digest_without_schedule=(without_ramp or digests).without_schedule,
+        schedule_kinds=schedule_kinds,
         first_pass=first.digest,
         outputs=outputs_digest(first.outputs, first.step.losses),
         split_differs=is_full and (split is None or split.digest != first.digest),
@@ -251,27 +261,45 @@ def _probe(
     return probe, (first.outputs, second_outputs)
 
 
-def _fingerprint(model: Model) -> tuple[dict[str, str], Callable[[str], str]]:
-    """The hashes of the state as built, and what makes `LayerProbe.digest` from the first pass's after the update."""
+class _Digests(NamedTuple):
+    whole: str
+    without_schedule: str
+
+
+def _fingerprint(model: Model) -> tuple[dict[str, str], Callable[[str], _Digests]]:
+    """The hashes of the state as built, and what makes the layer's digests from the first pass's after the update."""
     fingerprints = [state.fingerprinter() for state in model.layer_states.values()]
     initial = checks.tensor_hashes([fingerprint(False) for fingerprint in fingerprints])
 
-    def digest(first_pass: str) -> str:
+    records = "|".join(re.escape(EXTRA + name) for name in model.layer_states)
+    of_schedule = re.compile(rf"({records})(#*\.groups\..*|\.scheduler\..*)?")
+
+    def unscheduled(hashes: dict[str, str]) -> str:
+        return combine({name: hashed for name, hashed in hashes.items() if not of_schedule.fullmatch(name)})
+
+    def digests(first_pass: str) -> _Digests:
         updated = checks.tensor_hashes([fingerprint(True) for fingerprint in fingerprints])
-        return combine({"initial": combine(initial), "pass": first_pass, "next": combine(updated)})
+        whole = combine({"initial": combine(initial), "pass": first_pass, "next": combine(updated)})
+        bare = combine({"initial": unscheduled(initial), "pass": first_pass, "next": unscheduled(updated)})
+        return _Digests(whole, bare)
 
-    return initial, digest
+    return initial, digests
 
 
-def _digest_without_ramp(model: Model, index: int, inputs: Tensors) -> str:
+def _kind_of_schedule(model: Model, update: SealedUpdate) -> str:
+    built, builder = update.built, model.job.lr_scheduler
+    return kind_of_schedule(built.all_optimizers(), built.all_schedulers(), builder) if builder else ""
+
+
+def _digests_without_ramp(model: Model, index: int, inputs: Tensors) -> _Digests:
     """For `BitsIdentity.without_ramp`. Leaves the model empty."""
     order = model.order
     model.order = msgspec.structs.replace(order, ramp=(), global_batch=len(order.positions_of(1)))
     try:
         build_layer(model, index)
-        digest, runner = _fingerprint(model)[1], LayerRunner(model, index, inputs)
+        digests, runner = _fingerprint(model)[1], LayerRunner(model, index, inputs)
         runner.update((first := runner.first()).step)
-        return digest(first.digest)
+        return digests(first.digest)
     finally:
         model.order = order
         model.keep(())

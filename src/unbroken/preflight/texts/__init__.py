@@ -7,6 +7,7 @@ bare_loss   compiles the loss without its metrics
 changes     `Text`, and which changes of a job's texts a run accepts
 collect     finds the texts of a job
 formatting  takes the formatting out of a file of settings
+futures     finds the code that only sets the schedule, a mixture's weights or the evaluation
 libraries   pins the libraries that the job imports
 own_code    finds the job's own modules, also those that it imports only later
 pass_inputs finds the variables, files and constant tensors that the passes use

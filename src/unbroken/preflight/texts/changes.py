@@ -1,4 +1,4 @@
-"""Decides whether a job is still the one that a run has pinned. Only `steps` may move, and so may the data."""
+"""Decides whether a job is still the one that a run has pinned. Only `steps`, the data and the `Future` may move."""
 
 from collections.abc import Iterator
 from typing import Literal, NamedTuple
@@ -6,6 +6,7 @@ from typing import Literal, NamedTuple
 import msgspec
 
 from unbroken.job import way_on
+from unbroken.numerics.future import Future, Part, replaced_parts
 
 Kind = Literal["argument", "module", "file", "library"]
 Constants = dict[str, dict[str, str]]
@@ -18,6 +19,13 @@ BARE_LOSS = "the loss without its metrics"
 _WHOLE_LOSS = {"the loss", "a function that the loss calls"}
 DEEPER = ", deeper"
 """Ends the name of a part's second hash, which replaces the first in a run that has stored both."""
+_FIXED: dict[Part, str] = {
+    "lr_scheduler": (
+        "lr_scheduler has changed. A resume can only replace one of PyTorch's schedulers by another, or a class of "
+        "your own by another, and only if it does no more than set the rates, and the optimizer does not set them"
+    ),
+    "weights": "the weights of a Mixture have changed, but that Mixture is not the job's `dataset` itself",
+}
 
 
 class Text(msgspec.Struct, frozen=True):
@@ -39,6 +47,8 @@ class Text(msgspec.Struct, frozen=True):
     """The hash of what the loss's metrics use in it and `essence` leaves out, or ""."""
     parsed: "Text | None" = None
     """A YAML file as its parser sees it. Earlier versions did not pin that."""
+    freer: "Text | None" = None
+    """Without what only sets the job's `Future`, if that differs."""
 
 
 class Inputs(msgspec.Struct, frozen=True):
@@ -65,9 +75,13 @@ class JobTexts(msgspec.Struct, frozen=True):
     """For each layer, the loss, `collate` and `optimizer`: the hash of the settings that it holds."""
     inputs: Inputs | None = None
     """None in the pin of a version that had none."""
+    future: Future | None = None
+    """Likewise. Such a pin has no `Text.freer` either."""
 
     def is_outdated_by(self, here: "JobTexts") -> bool:
-        """Whether a job that has been accepted has more to pin, or a loss with other metrics."""
+        """Whether a job that has been accepted has more to pin, another future, or a loss with other metrics."""
+        if here.future and (not self.future or replaced_parts(self.future, here.future)):
+            return True
         lacks_parsed = any(text.parsed and not self.texts.get(name, text).parsed for name, text in here.texts.items())
         return self.has_other_metrics_than(here) or bool(here.inputs and not self.inputs) or lacks_parsed
 
@@ -120,6 +134,20 @@ class _Pair(NamedTuple):
 
 
 def compare(run: JobTexts, here: JobTexts) -> Changes:
+    """A new `Future` passes here. The caller must see to it that the steps so far stay the same."""
+    changes = _compare(run, here, has_new_future=False)
+    if not (changes.refused and run.future and here.future):
+        return changes
+    changes = _compare(_freer(run), _freer(here), has_new_future=True)
+    fixed = [part for part in here.future.differences(run.future) if not here.future.may_replace(run.future, part)]
+    return Changes(changes.refused or [_FIXED[part] for part in fixed], changes.may_reach_the_data)
+
+
+def _freer(job: JobTexts) -> JobTexts:
+    return msgspec.structs.replace(job, texts={name: text.freer or text for name, text in job.texts.items()})
+
+
+def _compare(run: JobTexts, here: JobTexts, has_new_future: bool) -> Changes:
     """Paths may differ. So may a single number if `steps` has moved, since that number is then what has moved it."""
     texts = here.texts
     if here.inputs and not run.inputs:
@@ -128,7 +156,7 @@ def compare(run: JobTexts, here: JobTexts) -> Changes:
     edited = [pair for pair in pairs if pair.was.essence != pair.now.essence]
     other_inputs = list(dict.fromkeys(_other_inputs(run.inputs, here.inputs)))
     moved = _moved_variables(run.inputs, here.inputs)
-    if not (edited or has_other_files or moved or other_inputs):
+    if not (edited or has_other_files or moved or other_inputs or has_new_future):
         return Changes([])
     # One file has two names if both job() and a builder read it.
     distinct = {pair._replace(name="") if pair.now.kind == "file" else pair for pair in pairs}
@@ -147,7 +175,8 @@ def compare(run: JobTexts, here: JobTexts) -> Changes:
         excused = {BARE_LOSS} if _WHOLE_LOSS.isdisjoint(parts) else _WHOLE_LOSS
         parts = [part for part in parts if part not in excused]
     if parts:
-        cause = edited[0].describe() if edited else moved or "job() reads other files"
+        cause = "job() reads other files" if has_other_files else "the job has changed"
+        cause = edited[0].describe() if edited else moved or cause
         return Changes([f"{parts[0]} has other settings, and {cause}"])
     return Changes([], may_reach_the_data=True)
 

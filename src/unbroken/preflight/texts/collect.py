@@ -7,6 +7,7 @@ import re
 import sys
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -16,10 +17,12 @@ from unbroken.data.job_reads import SETTINGS_SUFFIXES, files_of_settings
 from unbroken.job import Job
 from unbroken.job_arguments import split_settings, value_like
 from unbroken.numerics.digests import digest
+from unbroken.numerics.future import PARTS, Part
 from unbroken.numerics.job_file import JobFile
 from unbroken.preflight.fingerprint import PreflightResult
 from unbroken.preflight.texts.changes import Inputs, JobTexts, Kind, Text
 from unbroken.preflight.texts.formatting import parsed_yaml, without_formatting
+from unbroken.preflight.texts.futures import slice_futures
 from unbroken.preflight.texts.libraries import library_texts
 from unbroken.preflight.texts.own_code import JOB_FILE, OwnModule, own_modules, parse
 from unbroken.preflight.texts.pass_inputs import PassInputs
@@ -30,6 +33,7 @@ Token = str | ast.Constant
 
 _BEHIND_CAUSAL_LM = {"transformers", "peft"}
 _SHORT_HASH = 12
+_WITH_AND_WITHOUT_STEPS = (FREE_FIELDS, FREE_FIELDS | {"steps"})
 _UNFILLED = {"empty", "empty_like", "empty_strided", "new_empty", "to_empty", "ndarray", "Tensor", "FloatTensor"}
 _WORD = re.compile(r"""((?:[^\s"',:=\[\]{}]|:/)+)""")
 _COMMENT_OR_BLANK_LINE = re.compile(r"^[ \t\r]*(#.*)?\n", re.MULTILINE)
@@ -44,6 +48,8 @@ class Collected(NamedTuple):
     leaves_memory_unset: bool
     """Whether the code may leave a tensor unfilled that is no weight. It would then differ each time."""
     unpinned: tuple[str, ...]
+    futures: dict[Part, str]
+    """The hash of the code and the arguments that only each part uses."""
 
     def inputs(self, passes: PassInputs, loaded: Iterable[str], environment: Mapping[str, str]) -> Inputs:
         """The job has looked up these variables as it was `loaded`, in a process that began with this `environment`."""
@@ -62,7 +68,11 @@ class Collected(NamedTuple):
         parts: dict[str, str] = {}
         for index, definition in enumerate(result.definitions):
             parts |= definition.functions | {f"layer {index}": digest("".join(definition.modules.values()).encode())}
-        texts = JobTexts(result.texts.texts | self.texts, result.profile.steps, parts, result.texts.inputs)
+        built = result.texts.future
+        assert built is not None
+        hashes = {part: digest(f"{code} {built.hashes.get(part)}".encode()) for part, code in self.futures.items()}
+        future = replace(built, hashes=hashes)
+        texts = JobTexts(result.texts.texts | self.texts, result.profile.steps, parts, result.texts.inputs, future)
         return replace(result, sources=result.sources | self.sources, texts=texts)
 
 
@@ -77,8 +87,13 @@ class LateTexts(NamedTuple):
 def collect(job: Job, file: JobFile, imported: Iterable[str], read: Collection[str]) -> Collected:
     """The job has `imported` these modules as it was loaded, and has `read` these files."""
     modules, libraries = own_modules(file.path, imported)
-    arguments = _arguments(modules[JOB_FILE].tree, file)
+    arguments, values = _arguments(modules[JOB_FILE].tree, file)
     texts, sources = _of_files(modules, files_of_settings(job, read))
+    futures = dict.fromkeys(PARTS, "")
+    for name, module in sorted(modules.items()):
+        key = name if name == JOB_FILE else f"the module {name}"
+        texts[key], hashes = _with_freer_code(texts[key], module.tree, name == JOB_FILE, values)
+        futures |= {part: futures[part] + hashed for part, hashed in hashes.items()}
     texts = arguments | texts | library_texts(libraries | _BEHIND_CAUSAL_LM.intersection(sys.modules))
     nodes = [node for module in modules.values() for node in ast.walk(module.tree)]
     calls = [node for node in nodes if isinstance(node, ast.Call)]
@@ -86,7 +101,7 @@ def collect(job: Job, file: JobFile, imported: Iterable[str], read: Collection[s
     called = {called_name(call) for call in calls if call not in for_weights}
     words = {node.value for node in nodes if isinstance(node, ast.Constant) and isinstance(node.value, str)}
     words.update(split_settings(file.arguments).values())
-    return Collected(texts, sources, words, bool(called & _UNFILLED), tuple(job.unpinned))
+    return Collected(texts, sources, words, bool(called & _UNFILLED), tuple(job.unpinned), futures)
 
 
 def collect_late(job: Job, used: Collection[str], read: Collection[str], passes: PassInputs) -> LateTexts:
@@ -136,34 +151,65 @@ def _metrics_with_defaults(source: bytes) -> object:
     return _metrics(tree, True), used
 
 
+def _literal(value: object) -> ast.AST:
+    return parse(repr(sorted(value, key=repr) if isinstance(value, set) else value))
+
+
 def _argument(value: object, shown: str) -> Text:
-    tokens = list(_tokens(parse(repr(sorted(value, key=repr) if isinstance(value, set) else value))))
+    tokens = list(_tokens(_literal(value)))
     return _text("argument", tokens, tokens, shown)
 
 
-def _arguments(job_file: ast.Module, file: JobFile) -> dict[str, Text]:
-    """Takes the literal defaults out of the tree, so that it does not matter where a value is given."""
+def _arguments(job_file: ast.Module, file: JobFile) -> tuple[dict[str, Text], dict[str, object]]:
+    """Their texts and values. It takes the literal defaults out of the tree: where a value is given must not matter."""
     given, defaults = split_settings(file.arguments), _take_defaults(job_file)
-    texts, stricter = (_sliced_arguments(job_file, given, defaults, is_stricter) for is_stricter in (False, True))
-    texts = {name: _with_stricter(text, stricter[name]) for name, text in texts.items()}
+    values = defaults | {name: value_like(typed, defaults.get(name)) for name, typed in given.items()}
+    usual, stricter, freer = (
+        _sliced_arguments(values, given, [idle(job_file, fields, True) for fields in _WITH_AND_WITHOUT_STEPS])
+        for idle in (idle_nodes, partial(idle_nodes, is_stricter=True), lambda *how: slice_futures(*how).idle)
+    )
     of_metrics = {f"--set {node.arg}" for node in metric_nodes(job_file, True) if isinstance(node, ast.arg)}
-    return texts | {name: replace(texts[name], metrics=stricter[name].essence) for name in of_metrics & texts.keys()}
+    texts = {}
+    for name, text in usual.items():
+        metrics = stricter[name].essence if name in of_metrics else ""
+        texts[name] = _with_freer(replace(_with_stricter(text, stricter[name]), metrics=metrics), freer[name])
+    return texts, values
+
+
+def _with_freer(text: Text, freer: Text) -> Text:
+    return text if (text.essence, text.shape) == (freer.essence, freer.shape) else replace(text, freer=freer)
+
+
+def _with_freer_code(
+    text: Text, tree: ast.Module, is_job_file: bool, arguments: Mapping[str, object]
+) -> tuple[Text, dict[Part, str]]:
+    """Also returns the module's share of `Collected.futures`."""
+    with_steps, without = (slice_futures(tree, fields, is_job_file) for fields in _WITH_AND_WITHOUT_STEPS)
+    freer = _text("module", _tokens(tree, without.idle), _tokens(tree, with_steps.idle))
+    docstrings, hashes = idle_nodes(tree, (), False, is_stricter=True), {}
+    for part, nodes in without.of_parts.items():
+        trees = [_literal(arguments.get(node.arg)) if isinstance(node, ast.arg) else node for node in nodes]
+        tokens = (token for one in trees if not isinstance(one, ast.alias) for token in _tokens(one, docstrings))
+        if kept := [token for token in tokens if not _may_name_data(token, part)]:
+            hashes[part] = _hash(kept)
+    return _with_freer(text, replace(freer, metrics=text.metrics)), hashes
+
+
+def _may_name_data(token: Token, part: Part) -> bool:
+    """Hosts may have their data at different paths. The pins of the data tell two held-out sets of one length apart."""
+    word = token.value if isinstance(token, ast.Constant) else None
+    return isinstance(word, str) and (part == "evaluation" or "/" in word)
 
 
 def _with_stricter(text: Text, stricter: Text) -> Text:
     return text if text == stricter else replace(text, stricter=stricter)
 
 
-def _sliced_arguments(
-    job_file: ast.Module, given: dict[str, str], defaults: dict[str, object], is_stricter: bool
-) -> dict[str, Text]:
-    unused, only_for_steps = (
-        {node.arg for node in idle_nodes(job_file, fields, True, is_stricter) if isinstance(node, ast.arg)}
-        for fields in (FREE_FIELDS, FREE_FIELDS | {"steps"})
-    )
+def _sliced_arguments(values: dict[str, object], given: dict[str, str], idle: list[set[ast.AST]]) -> dict[str, Text]:
+    """`idle` has the idle nodes for each of `_WITH_AND_WITHOUT_STEPS`."""
+    unused, only_for_steps = ({node.arg for node in nodes if isinstance(node, ast.arg)} for nodes in idle)
     texts = {}
-    values = {name: value_like(typed, defaults.get(name)) for name, typed in given.items()}
-    for name, value in (defaults | values).items():
+    for name, value in values.items():
         default = repr(value) if isinstance(value, int | float | None) else "the default"  # A text may be a secret.
         text = _argument(None if name in unused else value, given.get(name, default))
         texts[f"--set {name}"] = replace(text, essence="") if name in only_for_steps else text
@@ -197,9 +243,7 @@ def _metrics(tree: ast.Module, is_job_file: bool) -> str:
 
 
 def _sliced_code(kind: Kind, tree: ast.Module, is_job_file: bool, is_stricter: bool) -> Text:
-    idle, idle_with_steps = (
-        idle_nodes(tree, FREE_FIELDS.union(more), is_job_file, is_stricter) for more in ([], ["steps"])
-    )
+    idle, idle_with_steps = (idle_nodes(tree, fields, is_job_file, is_stricter) for fields in _WITH_AND_WITHOUT_STEPS)
     tokens = list(_tokens(tree, idle))
     return _text(kind, tokens if idle == idle_with_steps else _tokens(tree, idle_with_steps), tokens)
 

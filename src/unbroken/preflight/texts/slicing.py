@@ -53,7 +53,15 @@ def idle_nodes(
                 idle.add(node)
             case ast.If(test=ast.Compare(ast.Name("__name__"), [ast.Eq()], [ast.Constant("__main__")]), orelse=[]):
                 idle.add(node)
-    return idle | _unused_definitions(module, idle) if is_job_file else idle
+    return idle | unused_definitions(module, idle, _plain_definitions(module)) if is_job_file else idle
+
+
+def field_nodes(module: ast.Module, fields: Collection[str], is_job_file: bool) -> Iterator[ast.AST]:
+    """The keyword arguments that give a `Job` these fields."""
+    yield from _replaced_fields(module, fields, is_job_file)
+    for node in ast.walk(module):
+        if isinstance(node, ast.Call) and called_name(node) == "Job":
+            yield from (keyword for keyword in node.keywords if keyword.arg in fields)
 
 
 def metric_nodes(module: ast.Module, is_job_file: bool) -> list[ast.AST]:
@@ -61,7 +69,7 @@ def metric_nodes(module: ast.Module, is_job_file: bool) -> list[ast.AST]:
     others = idle_nodes(module, fields := FREE_FIELDS | {"steps"}, is_job_file, is_stricter=True)
     if is_job_file:
         others.update(_replaced_fields(module, fields, is_job_file))
-        others |= _unused_definitions(module, others)
+        others |= unused_definitions(module, others, _plain_definitions(module))
     own = idle_nodes(module, fields, is_job_file) - others
     return [node for node in ast.walk(module) if node in own]
 
@@ -128,18 +136,24 @@ def called_name(call: ast.Call) -> str:
     return str(getattr(call.func, "attr", getattr(call.func, "id", "")))
 
 
-def _unused_definitions(module: ast.Module, idle: set[ast.AST]) -> set[ast.AST]:
+def _plain_definitions(module: ast.Module) -> dict[ast.AST, set[str]]:
     candidates: list[ast.AST] = [*module.body]
     if job := job_function(module):
         candidates += [*job.body, *job.args.args, *job.args.kwonlyargs]
+    names = {node: defined_name(node) for node in candidates}
+    return {node: {name} for node, name in names.items() if name not in ("", "job") and not name.startswith("__")}
+
+
+def unused_definitions(module: ast.Module, idle: set[ast.AST], definitions: dict[ast.AST, set[str]]) -> set[ast.AST]:
+    """Those of the `definitions`, each given with its names, that only `idle` nodes lead to."""
     unused: dict[str, list[ast.AST]] = defaultdict(list)
-    for node in candidates:
-        if (name := _defined_name(node)) and name != "job" and not name.startswith("__"):
+    for node, names in definitions.items():
+        for name in names:
             unused[name].append(node)
-    skipped = idle.union(*unused.values())
+    skipped, left = idle.union(definitions), set(definitions)
     reached: list[ast.AST] = [module]
     while reached:
-        node = reached.pop()
+        left.discard(node := reached.pop())
         reached += [child for child in ast.iter_child_nodes(node) if child not in skipped]
         match node:
             case ast.Call(func=ast.Name(id="vars"), args=[]):
@@ -148,18 +162,18 @@ def _unused_definitions(module: ast.Module, idle: set[ast.AST]) -> set[ast.AST]:
                 if name in _LOOKUPS:
                     return set()
                 reached += unused.pop(name, ())
-    return set[ast.AST]().union(*unused.values())
+    return left
 
 
-def _defined_name(node: ast.AST) -> str:
+def defined_name(node: ast.AST) -> str:
     """Empty unless the node defines one name, and does nothing else."""
     match node:
         case ast.arg(arg=name):
             return name
-        case ast.FunctionDef(name=name, decorator_list=[]) if not any(_effects(node.args)):
+        case ast.FunctionDef(name=name, decorator_list=[]) if not any(effects(node.args)):
             return name
         case ast.Assign(targets=[ast.Name(id=name)]) | ast.AnnAssign(target=ast.Name(id=name)):
-            return "" if any(_effects(node)) else name
+            return "" if any(effects(node)) else name
         case ast.Import(names=[alias]) if alias.name in sys.stdlib_module_names:
             return alias.asname or alias.name
         case ast.ImportFrom(module, [alias], 0) if module in sys.stdlib_module_names - {"__future__"}:
@@ -167,7 +181,7 @@ def _defined_name(node: ast.AST) -> str:
     return ""
 
 
-def _effects(tree: ast.AST) -> Iterator[ast.AST]:
+def effects(tree: ast.AST) -> Iterator[ast.AST]:
     for node in ast.walk(tree):
         if isinstance(node, ast.NamedExpr) or (
             isinstance(node, ast.Call) and ast.unparse(node.func) not in _ARITHMETIC

@@ -1,0 +1,44 @@
+"""What `verify` must allow for in a run whose future a resume has changed."""
+
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import pairwise
+
+from msgspec.structs import replace
+
+from unbroken.checkpoint import ledger
+from unbroken.checkpoint.records.logs import Evidence, count_terms
+from unbroken.checkpoint.records.run import RunRecord
+from unbroken.checkpoint.records.texts import first_future
+from unbroken.checkpoint.store import Store
+from unbroken.events import Restored, Started
+from unbroken.numerics.data_order import HeldOut
+from unbroken.numerics.digests import Digests
+from unbroken.observe.history_checks import Term
+
+
+def by_evaluation(store: Store, run: RunRecord, terms: Sequence[Term]) -> list[tuple[Sequence[Term], HeldOut | None]]:
+    """Splits the terms wherever the evaluation has changed."""
+    revisions = ledger.read(store).revisions_of("evaluation")
+    first = first_future(store) if revisions else None
+    held_out = [first.held_out if first else run.job.held_out, *(one.future.held_out for one in revisions)]
+    cuts = [0, *(count_terms(store, one.before) for one in revisions), len(terms)]
+    return [(terms[start:end], one) for (start, end), one in zip(pairwise(cuts), held_out, strict=True)]
+
+
+def comparable_evidence(store: Store, terms: Sequence[Term], evidence: Iterable[Evidence]) -> Iterator[Evidence]:
+    """A step that two schedulers have trained leaves the same weights, but not the same state. Its hash becomes ""."""
+    repeated = []
+    for revision in ledger.read(store).revisions_of("lr_scheduler"):
+        later = [event for term in terms[count_terms(store, revision.before) :] for event in term]
+        starts = [e.from_step if isinstance(e, Started) else e.step for e in later if isinstance(e, Started | Restored)]
+        if (start := min(starts, default=revision.step)) < revision.step:
+            repeated.append(range(start, revision.step + 1))
+
+    def after(step: int, states: dict[str, Digests]) -> dict[str, Digests]:
+        is_repeated = any(step in steps for steps in repeated)
+        return {name: Digests(digests.weights, "") for name, digests in states.items()} if is_repeated else states
+
+    for one in evidence:
+        yield (
+            replace(one, before=after(one.step - 1, one.before), after=after(one.step, one.after)) if repeated else one
+        )

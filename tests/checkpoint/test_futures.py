@@ -1,0 +1,236 @@
+"""A resume may change the future of the schedule, of a mixture's weights and of the evaluation, but no trained step."""
+
+import json
+import os
+import secrets
+import signal
+from pathlib import Path
+
+import numpy
+import pytest
+
+from tests.support.fault_trial import Trial, pids, settled
+from tests.support.harness import JOBS, Command, bits_of, sets, unbroken
+from unbroken.checkpoint import catalog
+from unbroken.checkpoint.store import open_store
+from unbroken.observe.verify import verify
+
+JOB = """
+import torch
+from torch import nn
+from torch.optim.lr_scheduler import LambdaLR
+from torch.utils.data import TensorDataset
+from unbroken import Job
+from unbroken.data import Mixture
+
+DECAY_FROM = 1000
+
+def examples(count, seed):
+    rows = torch.randn(count, 8, generator=torch.Generator().manual_seed(seed))
+    return TensorDataset(rows, rows.sin())
+
+def factor(step):
+    return min(1, (step + 1) / 3) if step < DECAY_FROM else 0.5 / (1 + step - DECAY_FROM)
+
+def job(steps=8, seed=0):
+    return Job(
+        layers=[lambda: nn.Sequential(nn.Linear(8, 8), nn.Dropout(0.1))] * 2,
+        dataset=Mixture([examples(40, 1), examples(30, 2)], [1, 1]),
+        loss=lambda output, target: ((output - target).square().sum(), len(target)),
+        optimizer=lambda named: torch.optim.AdamW([p for _, p in named], lr=0.01),
+        lr_scheduler=lambda optimizer: LambdaLR(optimizer, factor),
+        eval_dataset=examples(6, 3), eval_every=4,
+        global_batch=4, micro_batch=2, steps=steps,
+    )
+"""
+SCHEDULER = "lambda optimizer: LambdaLR(optimizer, factor)"
+ADAMW = "torch.optim.AdamW([p for _, p in named], lr=0.01)"
+MUON = """[
+            torch.optim.Muon([p for _, p in named if p.ndim == 2], lr=0.01),
+            torch.optim.AdamW([p for _, p in named if p.ndim < 2], lr=torch.tensor(0.01)),
+        ]"""
+OWN_CLASSES = """
+class Signs(torch.optim.Optimizer):
+    def __init__(self, parameters):
+        super().__init__(parameters, {"lr": 0.01})
+
+    @torch.no_grad()
+    def step(self):
+        for group in self.param_groups:
+            for p in group["params"]:
+                mean = self.state[p].setdefault("mean", torch.zeros_like(p)).lerp_(p.grad, 0.1)
+                p.sub_(mean.sign(), alpha=group["lr"])
+
+class Halving(torch.optim.lr_scheduler.LRScheduler):
+    def __init__(self, optimizer, start):
+        self.start = start
+        super().__init__(optimizer)
+
+    def get_lr(self):
+        return [group["lr"] / (2 if self.last_epoch >= self.start else 1) for group in self.optimizer.param_groups]
+
+def job("""
+
+
+def edit(text: str, *pairs: str) -> str:
+    for old, new in zip(pairs[::2], pairs[1::2], strict=True):
+        assert old in text, old
+        text = text.replace(old, new)
+    return text
+
+
+def decaying(text: str, step: int) -> str:
+    return edit(text, "DECAY_FROM = 1000", f"DECAY_FROM = {step}")
+
+
+def sequential(step: int | None) -> str:
+    phases = "LinearLR(o, 0.1, total_iters=3), LambdaLR(o, lambda _: 1)"
+    names = "LambdaLR, LinearLR, SequentialLR" + ", CosineAnnealingLR" * bool(step)
+    phases, milestones = (f"{phases}, CosineAnnealingLR(o, 8)", [3, step]) if step else (phases, [3])
+    scheduler = f"lambda o: SequentialLR(o, [{phases}], {milestones})"
+    return edit(JOB, SCHEDULER, scheduler, "import LambdaLR", f"import {names}")
+
+
+def wsd(decay: int) -> str:
+    arguments = f"num_warmup_steps=3, num_decay_steps={decay}, num_training_steps=steps"
+    imported = "from transformers import get_wsd_schedule\nimport torch"
+    return edit(JOB, SCHEDULER, f"lambda o: get_wsd_schedule(o, {arguments})", "import torch", imported)
+
+
+def halving(step: int) -> str:
+    own = edit(JOB, "\ndef job(", OWN_CLASSES, ADAMW, "Signs([p for _, p in named])")
+    return edit(own, SCHEDULER, f"lambda optimizer: Halving(optimizer, {step})")
+
+
+def mixing(text: str, position: int) -> str:
+    return edit(text, "[1, 1]", f"lambda position: [1, 1] if position < {position} else [1, 4]")
+
+
+def evaluating_more(text: str) -> str:
+    held_out = "    old, new = examples(5, 3), examples(6, 4)\n    return Job("
+    return edit(text, "examples(6, 3), eval_every=4", "dict(a=old, b=new), eval_every=2", "    return Job(", held_out)
+
+
+def train(folder: Path, text: str, *flags: object, name: str = "run", status: int = 0, **arguments: object) -> Command:
+    (job := folder / "job.py").write_text(text)
+    words = ("run", job, "--workers", 1, "--deadline", 60, "--keep-every", 4) if name == "run" else ("reference", job)
+    return unbroken(*words, "--dir", folder / name, "--json", *flags, *sets(**arguments), status=status)
+
+
+def warnings_of(command: Command) -> str:
+    return " ".join(event["message"] for event in command.all("warning"))
+
+
+def assert_like_the_reference(run: Path, reference: Path) -> str:
+    """Also the optimizers' and the schedulers' last state must be the same."""
+    result = verify(str(run), str(reference))
+    assert result.ok, str(result)
+    stores = [open_store(str(one)) for one in (run, reference)]
+    ours, theirs = (catalog.read_manifest(store, catalog.newest_step(store)) for store in stores)
+    assert (ours.step, ours.layer_states) == (theirs.step, theirs.layer_states)
+    return str(result)
+
+
+def contents(folder: Path) -> dict[Path, bytes]:
+    return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+
+
+SCHEDULES = {
+    "constant": (JOB, decaying(JOB, 7), decaying(JOB, 8)),
+    "sequential": (sequential(None), sequential(6), sequential(8)),
+    "transformers": (wsd(0), wsd(8), wsd(6)),
+    "muon": tuple(edit(text, ADAMW, MUON) for text in (JOB, decaying(JOB, 7), edit(decaying(JOB, 8), "0.5 /", "0.3 /"))),
+    "own classes": (halving(1000), halving(7), halving(8)),
+}
+"""A job, one that changes the last of its eight steps, and one that changes only later ones."""
+
+
+@pytest.mark.parametrize("name", SCHEDULES)
+def test_a_resume_may_choose_its_decay(tmp_path: Path, name: str) -> None:
+    first, too_early, decayed = SCHEDULES[name]
+    train(tmp_path, first)
+    before = contents(tmp_path / "run")
+    refusal = train(tmp_path, too_early, steps=14, status=2).errors
+    assert "lr_scheduler gives step 8 other rates" in refusal and refusal.count("\n  - ") == 1
+    assert contents(tmp_path / "run") == before
+    resumed = train(tmp_path, decayed, steps=14)
+    assert "changes lr_scheduler after step 8" in warnings_of(resumed)
+    whole = train(tmp_path, decayed, name="whole", steps=14)
+    assert [step["metrics"] for step in resumed.all("step")] == [step["metrics"] for step in whole.all("step")[8:]]
+    assert "changed lr_scheduler after step 8" in assert_like_the_reference(tmp_path / "run", tmp_path / "whole")
+    gone_back = train(tmp_path, decayed, "--from-save", 4, steps=14)
+    assert min(gone_back.bits()) == 5 and "changes" not in warnings_of(gone_back)
+    assert_like_the_reference(tmp_path / "run", tmp_path / "whole")
+
+
+def test_all_three_change_at_once_and_the_tools_follow(tmp_path: Path) -> None:
+    train(tmp_path, sequential(None))
+    before = contents(tmp_path / "run")
+    refusal = train(tmp_path, mixing(sequential(None), 29), steps=14, status=2).errors
+    assert "differs only from position 32 on" in refusal and contents(tmp_path / "run") == before
+    changed = evaluating_more(mixing(sequential(8), 32))
+    resumed, whole = train(tmp_path, changed, steps=14), train(tmp_path, changed, name="whole", steps=14)
+    assert "lr_scheduler and the weights of the Mixture and the evaluation" in warnings_of(resumed)
+    ours, theirs = ([(e["step"], e["name"], e["loss"]) for e in one.all("evaluated")] for one in (resumed, whole))
+    assert ours == theirs[-8:]
+    assert_like_the_reference(tmp_path / "run", tmp_path / "whole")
+    unbroken("replay", tmp_path / "run", "--step", 10, "--from-save", 4)
+    train(tmp_path, changed, "--init-from", f"{tmp_path / 'run'}@12", name="fork", steps=14)
+    assert_like_the_reference(tmp_path / "fork", tmp_path / "whole")
+    train(tmp_path, changed, "--from-save", 4, steps=14)
+    assert_like_the_reference(tmp_path / "run", tmp_path / "whole")
+    # The first weights are now a change of the past.
+    assert "another example" in train(tmp_path, evaluating_more(sequential(8)), steps=16, status=2).errors
+
+
+def test_an_evaluation_may_be_added_be_given_other_files_and_be_dropped(tmp_path: Path) -> None:
+    for seed, name in enumerate(("train", "web", "code")):
+        numpy.random.default_rng(seed).integers(0, 8, 200 + 40 * seed).astype("uint16").tofile(tmp_path / f"{name}.bin")
+    shards = f"TokenShards('{tmp_path}/%s.bin', 8, 'uint16')"
+    plain = edit(
+        JOB,
+        *("Mixture([examples(40, 1), examples(30, 2)], [1, 1])", shards % "train", "import Mixture"),
+        *("import TokenShards", "nn.Sequential(nn.Linear(8, 8), nn.Dropout(0.1))] * 2", "nn.Embedding(8, 8)]"),
+        *("eval_dataset=examples(6, 3), eval_every=4,", "# Evaluation."),
+    )
+    train(tmp_path, plain, steps=4)
+    for steps, name in ((8, "web"), (12, "code")):
+        text = edit(plain, "# Evaluation.", f"eval_dataset={shards % name}, eval_every=4,")
+        assert [event["step"] for event in train(tmp_path, text, steps=steps).all("evaluated")] == [steps - 4, steps]
+    assert not train(tmp_path, plain, steps=14).all("evaluated")
+    train(tmp_path, plain, name="whole", steps=14)
+    assert_like_the_reference(tmp_path / "run", tmp_path / "whole")
+
+
+@pytest.mark.parametrize(
+    "old, new, cause",
+    [
+        ("rows.sin()", "rows.cos()", "the code of the job file has changed"),
+        ("lr=0.01", "lr=0.01, eps=1e-3", "the optimizer of layer 0"),
+        (SCHEDULER, f"lambda o: o.register_step_pre_hook(print) and ({SCHEDULER})(o)", "layer 0"),
+        (SCHEDULER, "lambda o: LambdaLR(o, lambda s: factor(s) * bool(o.param_groups[0]['params']))", "lr_scheduler"),
+    ],
+)
+def test_a_new_future_lets_no_other_edit_in(tmp_path: Path, old: str, new: str, cause: str) -> None:
+    train(tmp_path, JOB, name="reference")
+    edited = evaluating_more(edit(decaying(JOB, 8), old, new))
+    assert cause in train(tmp_path, edited, name="reference", steps=12, status=2).errors
+
+
+def test_a_run_that_pinned_no_future_gets_one_at_its_next_start(tmp_path: Path) -> None:
+    from unbroken.checkpoint.records import checked_json
+
+    train(tmp_path, JOB)
+    pin, bits = tmp_path / "run/texts/0.json", tmp_path / "run/arithmetic.json"
+    store = open_store(str(tmp_path / "run"))
+    records = {path: checked_json.read(store, str(path.relative_to(tmp_path / "run")), dict) for path in (pin, bits)}
+    del records[pin]["job"]["future"], records[bits]["without_schedule"]
+    for text in records[pin]["job"]["texts"].values():
+        del text["freer"]
+    for path, record in records.items():
+        path.write_bytes(checked_json.encode({key: value for key, value in record.items() if key != "checksum"}))
+    assert "has changed" in train(tmp_path, decaying(JOB, 10), steps=10, status=2).errors
+    train(tmp_path, JOB)
+    train(tmp_path, decaying(JOB, 8), steps=10)
+    train(tmp_path, decaying(JOB, 8), name="whole", steps=10)
+    assert_like_the_reference(tmp_path / "run", tmp_path / "whole")
