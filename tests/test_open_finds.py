@@ -1,7 +1,6 @@
 """What an independent tester has found. Those that are still open are expected to fail."""
 
 from pathlib import Path
-from typing import Any
 
 import numpy
 import pytest
@@ -9,12 +8,10 @@ import torch
 from torch import Tensor, nn
 
 from tests.cutting.test_initial_weights import state_of
-from tests.cutting.test_refusals import job_with
 from tests.jobs.modules import Base
 from tests.preflight.test_leftovers import remembers
 from tests.support.harness import ROOT, unbroken
 from unbroken.errors import Refused
-from unbroken.exports import load_export
 
 
 class CountsInAList(nn.Linear):
@@ -31,16 +28,6 @@ class CountsInAList(nn.Linear):
         if len(self.seen) > 60:
             head *= 0.5
         return y
-
-
-class HasExtraState(Base):
-    scale = 1.0
-
-    def get_extra_state(self) -> Any:
-        return {"scale": self.scale}
-
-    def set_extra_state(self, state: Any) -> None:
-        self.scale = state["scale"]
 
 
 def write_job(folder: Path, imports: str, job: str) -> Path:
@@ -72,12 +59,3 @@ def test_an_array_that_changes_in_a_few_places_gives_its_weights_or_is_refused()
         assert "changes a tensor or an array" in str(error)
     else:
         assert torch.equal(state["blocks.0.table"], build().state_dict()["blocks.0.table"])
-
-
-@pytest.mark.xfail(strict=True, raises=Refused, reason="journal/bugs/export-lacks-the-model-s-extra-state.md")
-def test_the_export_of_a_model_with_extra_state_loads(tmp_path: Path) -> None:
-    job = write_job(tmp_path, "", f"{job_with.__name__}(HasExtraState)")
-    unbroken("reference", job, "--dir", tmp_path / "run", env={"PYTHONPATH": str(ROOT)})
-    unbroken("export", tmp_path / "run", tmp_path / "export")
-    load_export(model := HasExtraState(), tmp_path / "export")
-    assert model.scale == 1.0

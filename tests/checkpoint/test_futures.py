@@ -1,17 +1,17 @@
 """A resume may change the future of the schedule, of a mixture's weights and of the evaluation, but no trained step."""
 
-import json
 import os
-import secrets
 import signal
 from pathlib import Path
 
 import numpy
 import pytest
 
-from tests.support.fault_trial import Trial, pids, settled
-from tests.support.harness import JOBS, Command, bits_of, sets, unbroken
+from tests.support.fault_trial import Trial, pids
+from tests.support.harness import JOBS, Command, sets, unbroken
+from tests.support.servers import EtcdCluster
 from unbroken.checkpoint import catalog
+from unbroken.checkpoint.records import checked_json
 from unbroken.checkpoint.store import open_store
 from unbroken.observe.verify import verify
 
@@ -139,7 +139,9 @@ SCHEDULES = {
     "constant": (JOB, decaying(JOB, 7), decaying(JOB, 8)),
     "sequential": (sequential(None), sequential(6), sequential(8)),
     "transformers": (wsd(0), wsd(8), wsd(6)),
-    "muon": tuple(edit(text, ADAMW, MUON) for text in (JOB, decaying(JOB, 7), edit(decaying(JOB, 8), "0.5 /", "0.3 /"))),
+    "muon": tuple(
+        edit(text, ADAMW, MUON) for text in (JOB, decaying(JOB, 7), edit(decaying(JOB, 8), "0.5 /", "0.3 /"))
+    ),
     "own classes": (halving(1000), halving(7), halving(8)),
 }
 """A job, one that changes the last of its eight steps, and one that changes only later ones."""
@@ -183,6 +185,44 @@ def test_all_three_change_at_once_and_the_tools_follow(tmp_path: Path) -> None:
     assert "another example" in train(tmp_path, evaluating_more(sequential(8)), steps=16, status=2).errors
 
 
+@pytest.mark.parametrize("stages", [1, 3])
+def test_a_cluster_takes_a_new_future_through_faults_and_turns_the_old_job_away(
+    tmp_path: Path, stages: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """With one stage a replica hands the loaded state over. With three, the old checkpoint is loaded again."""
+
+    def trapped(text: str) -> str:
+        text = edit(text, "import torch\n", "import os, torch, traps\n", "] * 2,", "] * 3,")
+        text = edit(text, "seed=0):\n", "seed=0):\n    traps.install(steps)\n")
+        return edit(text, "steps=steps,", "steps=steps, unpinned_files=os.environ.get('TRAPS'),")
+
+    monkeypatch.setenv("PYTHONPATH", str(JOBS))
+    (job := tmp_path / "job.py").write_text(first := trapped(sequential(None)))
+    with EtcdCluster(tmp_path / "etcd", 1) as etcd, Trial(tmp_path, "--stages", stages, job=job, steps=60) as trial:
+        hosts = [trial.join(etcd.endpoints, 1) for _ in range(3)]
+        hosts[0].wait_for("step", lambda step: step["step"] >= 5)
+        for host in hosts:
+            host.process.terminate()
+        for host in hosts:
+            host.wait(128 + signal.SIGTERM)
+        saved = catalog.newest_step(open_store(str(trial.directory)))
+        job.write_text(changed := trapped(evaluating_more(mixing(sequential(saved), 4 * saved))))
+        with trial.gate(saved + 1):
+            host = trial.join(etcd.endpoints, 3)
+            victim = min(pids(host.wait_for("layout", lambda layout: len(pids(layout)) == 3)))
+            job.write_text(first)
+            refusal = trial.join(etcd.endpoints, 1).wait(2).errors
+            assert "differs from that of the hosts that are training, in lr_scheduler and the weights" in refusal
+            job.write_text(changed)
+            os.kill(victim, signal.SIGKILL)
+            host.wait_for("layout", lambda layout: len(pids(layout)) == 3 and victim not in pids(layout))
+            trap = trial.arm("applying", "kill")
+        trap.fired()
+        trial.finish(host)
+    assert f"after step {saved}." in warnings_of(host)
+    assert len(host.all("restored")) > 1 or stages == 1
+
+
 def test_an_evaluation_may_be_added_be_given_other_files_and_be_dropped(tmp_path: Path) -> None:
     for seed, name in enumerate(("train", "web", "code")):
         numpy.random.default_rng(seed).integers(0, 8, 200 + 40 * seed).astype("uint16").tofile(tmp_path / f"{name}.bin")
@@ -190,7 +230,8 @@ def test_an_evaluation_may_be_added_be_given_other_files_and_be_dropped(tmp_path
     plain = edit(
         JOB,
         *("Mixture([examples(40, 1), examples(30, 2)], [1, 1])", shards % "train", "import Mixture"),
-        *("import TokenShards", "nn.Sequential(nn.Linear(8, 8), nn.Dropout(0.1))] * 2", "nn.Embedding(8, 8)]"),
+        *("import TokenShards", "nn.Sequential(nn.Linear(8, 8), nn.Dropout(0.1))] * 2", "nn.Embedding(8, 1)]"),
+        *("(output - target)", "(output[..., 0] - target)"),
         *("eval_dataset=examples(6, 3), eval_every=4,", "# Evaluation."),
     )
     train(tmp_path, plain, steps=4)
@@ -205,9 +246,10 @@ def test_an_evaluation_may_be_added_be_given_other_files_and_be_dropped(tmp_path
 @pytest.mark.parametrize(
     "old, new, cause",
     [
-        ("rows.sin()", "rows.cos()", "the code of the job file has changed"),
+        ("rows.sin()", "rows.cos()", "the data set differs"),
+        ("Dropout(0.1)", "Dropout(0.1, inplace=False)", "the code of the job file has changed"),
         ("lr=0.01", "lr=0.01, eps=1e-3", "the optimizer of layer 0"),
-        (SCHEDULER, f"lambda o: o.register_step_pre_hook(print) and ({SCHEDULER})(o)", "layer 0"),
+        (SCHEDULER, f"lambda o: o.register_step_pre_hook(print) and ({SCHEDULER})(o)", "lr_scheduler has changed"),
         (SCHEDULER, "lambda o: LambdaLR(o, lambda s: factor(s) * bool(o.param_groups[0]['params']))", "lr_scheduler"),
     ],
 )
@@ -218,8 +260,6 @@ def test_a_new_future_lets_no_other_edit_in(tmp_path: Path, old: str, new: str, 
 
 
 def test_a_run_that_pinned_no_future_gets_one_at_its_next_start(tmp_path: Path) -> None:
-    from unbroken.checkpoint.records import checked_json
-
     train(tmp_path, JOB)
     pin, bits = tmp_path / "run/texts/0.json", tmp_path / "run/arithmetic.json"
     store = open_store(str(tmp_path / "run"))

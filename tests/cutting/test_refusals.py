@@ -51,7 +51,7 @@ class LeavesAGlobal(Base):
 
     def body(self, x: Tensor) -> Tensor:
         x = self.blocks[2](self.blocks[1](self.blocks[0](x)))
-        return x / SCALES.get(id(self.blocks[0]), 1)  # LeavesAGlobal
+        return x / SCALES.get(id(self.blocks[0]), 1)
 
 
 LOSSES: list[Tensor] = []
@@ -106,7 +106,6 @@ class OtherObject(Base):
     [
         (LayerDrop, "generator of Python"),
         (ThroughNumPy, "type ndarray"),
-        (LeavesAGlobal, "computes something else"),
         (Differentiates, "gradient through several blocks"),
         (OtherObject, "left in another object"),
     ],
@@ -121,6 +120,78 @@ def test_a_later_loss_that_no_other_layer_would_get_stops_the_run(model: type[nn
     job = cut(job_with(model))
     with pytest.raises(Refused, match=r"blocks\.0 leaves a tensor with a gradient"):
         inprocess.train(job)
+
+
+SCALE = 1.0
+STATS = {"scale": 1.0, "calls": 0}
+
+
+class Settings:
+    scale = 1.0
+
+
+def set_global(scale: float) -> None:
+    global SCALE
+    SCALE = scale
+
+
+def set_item(scale: float) -> None:
+    STATS["scale"] = scale
+
+
+def set_on_a_class(scale: float) -> None:
+    Settings.scale = scale
+
+
+def variable() -> tuple[Callable[[float], None], Callable[[], float]]:
+    value = 1.0
+
+    def write(scale: float) -> None:
+        nonlocal value
+        value = scale
+
+    return write, lambda: value
+
+
+def leaving_a_number(write: Callable[[float], None], read: Callable[[], float]) -> nn.Module:
+    class Inner(Block):
+        def forward(self, x: Tensor) -> Any:
+            if current_step() > 1:
+                write(x.std().item())
+            return super().forward(x)
+
+    class Outer(Base):
+        def body(self, x: Tensor) -> Tensor:
+            return super().body(x) / read()
+
+    return Outer(Inner)
+
+
+@pytest.mark.parametrize(
+    ("write", "read"),
+    [
+        (set_global, lambda: SCALE),
+        (set_item, lambda: STATS["scale"]),
+        (set_on_a_class, lambda: Settings.scale),
+        variable(),
+    ],
+)
+def test_a_later_number_that_no_other_layer_would_get_stops_the_run(write: Any, read: Any) -> None:
+    job = cut(job_with(lambda: leaving_a_number(write, read)))
+    with pytest.raises(Refused, match=r"blocks\.0 leaves the number `\w+` in a global"):
+        inprocess.train(job)
+
+
+def test_a_number_in_a_global_is_refused_before_step_1() -> None:
+    with pytest.raises(Refused, match=r"(?s)blocks\.0 leaves a number in a global.*line \d+.*self.blocks\[0\]"):
+        cut(job_with(LeavesAGlobal))
+
+
+def test_a_count_that_forward_does_not_read_may_be_in_a_global() -> None:
+    def count(_: float) -> None:
+        STATS["calls"] += 1
+
+    inprocess.train(cut(job_with(lambda: leaving_a_number(count, lambda: STATS["scale"]))))
 
 
 def test_a_later_branch_that_reads_an_attribute_stops_the_run() -> None:

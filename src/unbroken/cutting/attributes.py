@@ -4,18 +4,19 @@ Each such attribute is either `left`, if the model's `forward` reads it, and the
 in other layers it has a value that stops the run if a later batch does use it. Which attributes a call may set is read
 from the module's code, since it may set them only for some batches.
 
-Arguments that a call changes are logged too. A tensor with a gradient that it leaves anywhere else stops the run.
+Arguments that a call changes are logged too. A loss or a number that it leaves elsewhere for `forward` stops the run.
 """
 
 import dis
 import inspect
 from argparse import Namespace
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence, Set
 from contextlib import contextmanager
 from contextvars import ContextVar
 from functools import cache
-from itertools import islice
-from types import CodeType, FunctionType, SimpleNamespace
+from itertools import islice, repeat
+from numbers import Number
+from types import CellType, CodeType, FunctionType, ModuleType, SimpleNamespace
 from typing import Any
 
 from torch import Tensor, nn
@@ -81,44 +82,90 @@ def _changes_a_container(code: CodeType) -> bool:
     return has_store or not names_in(code).attributes.isdisjoint(_CHANGING_METHODS)
 
 
-def shared_objects(unit: nn.Module, outer: Iterable[nn.Module]) -> list[Any]:
-    """The globals, and the objects in attributes, that both the unit's code and that of the `outer` modules reach."""
+class Shared:
+    """The variables and the objects that both a unit's code and that of the `outer` modules reach."""
 
-    def reached(modules: Iterable[nn.Module]) -> dict[int, Any]:
-        found = [
-            one for module in modules for one in (*filter(_is_plain_object, vars(module).values()), *globals_of(module))
-        ]
-        return {id(one): one for one in found if containers_in(one)}
+    def __init__(self, unit: nn.Module, outer: Iterable[nn.Module]) -> None:
+        (writers, of_unit), (readers, of_outer) = _code_and_objects(unit.modules()), _code_and_objects(outer)
+        self.objects = [one for key, one in of_unit.items() if key in of_outer and containers_in(one)]
+        read = [names_in(function.__code__) for function in readers]
+        self._read = {name for names in read for name in (*names.globals, *names.attributes, *names.texts)}
+        self._reads_any = any(names.computes_names for names in read) or not self._read.isdisjoint(("values", "items"))
+        self._variables = _variables(writers, readers, self._read)
 
-    of_outer = reached(outer)
-    return [one for key, one in reached(unit.modules()).items() if key in of_outer] if of_outer else []
+    def __bool__(self) -> bool:
+        return bool(self.objects or self._variables)
+
+    def contents(self, others: Sequence[Any]) -> dict[tuple[int, object], Any]:
+        """By container and key: what these objects and some `others` hold."""
+        found = {(id(owner), name): get(owner, name) for get, owner, name in self._variables}
+        for container in containers_in((*self.objects, *others)):
+            keys = container if isinstance(container, dict) else range(len(container))
+            found.update(zip(zip(repeat(id(container)), keys), _items_of(container), strict=True))
+        return found
+
+    def left_since(self, before: dict[tuple[int, object], Any], others: Sequence[Any]) -> str:
+        """What a call has put there that `forward` may use, or "". Any other tensor is taken for a cache."""
+        for (owner, key), value in self.contents(others).items():
+            if (was := before.get((owner, key), _ABSENT)) is value:
+                continue
+            if type(value) is Tensor and value.grad_fn and not any(value is one for one in before.values()):
+                return "a tensor with a gradient"
+            is_number = isinstance(value, Number) or (type(value) is Tensor and not value.ndim)
+            is_read = self._reads_any or not isinstance(key, str) or key in self._read
+            if is_number and is_read and not (isinstance(was, Number) and was == value):
+                return f"the number `{key}`" if isinstance(key, str) else "a number"
+        return ""
+
+
+def _variables(
+    writers: Iterable[FunctionType], readers: Iterable[FunctionType], read: Set[str]
+) -> list[tuple[Callable[[Any, str], Any], Any, str]]:
+    """Those that the `writers` assign and the `readers` name. Each is its getter, its owner and its name."""
+    cells = {id(cell) for function in readers for cell in function.__closure__ or ()}
+    found: list[tuple[Callable[[Any, str], Any], Any, str]] = []
+    for function in writers:
+        code, scope = function.__code__, function.__globals__
+        found += [(dict.get, scope, name) for name in _stored(code, "STORE_GLOBAL") & read]
+        owners = [one for one in map(scope.get, names_in(code).globals) if isinstance(one, type | ModuleType)]
+        found += [(_attribute, owner, name) for name in _stored(code, "STORE_ATTR") & read for owner in owners]
+        for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
+            if id(cell) in cells and name in _stored(code, "STORE_DEREF"):
+                found.append((_attribute, cell, "cell_contents"))
+    return found
+
+
+def _attribute(owner: Any, name: str) -> Any:
+    return (attributes_of(owner) if isinstance(owner, CellType) else vars(owner)).get(name)
 
 
 def may_prepare(around: Iterable[nn.Module], held: Iterable[nn.Module]) -> bool:
     """Whether the code `around` the blocks may set something that the `held` modules read. It must then always run."""
-    (writers, of_writers), (readers, of_readers) = _code_and_objects(around), _code_and_objects(held := list(held))
+    (writing, of_writers), (reading, of_readers) = _code_and_objects(around), _code_and_objects(held := list(held))
+    writers, readers = ({function.__code__ for function in functions} for functions in (writing, reading))
     stored = {name for code in writers for name in _stored(code, "STORE_ATTR", "STORE_GLOBAL")}
     for names in map(names_in, writers):
         stored |= names.texts if "setattr" in names.globals or "register_buffer" in names.attributes else set()
     read = {name for code in readers for name in (*names_in(code).attributes, *names_in(code).globals)}
     read.update(*map(vars, held))
-    return not stored.isdisjoint(read) or (any(map(_changes_a_container, writers)) and bool(of_writers & of_readers))
+    shares_an_object = not of_writers.keys().isdisjoint(of_readers)
+    return not stored.isdisjoint(read) or (any(map(_changes_a_container, writers)) and shares_an_object)
 
 
-def _code_and_objects(modules: Iterable[nn.Module]) -> tuple[set[CodeType], set[int]]:
-    """Of their passes, with the functions that those name, and the `id` of each mutable object that they reach."""
+def _code_and_objects(modules: Iterable[nn.Module]) -> tuple[set[FunctionType], dict[int, Any]]:
+    """The functions of their passes, with those that these name, and by `id` each mutable object that they reach."""
     due: list[Any] = []
     for module in modules:
         due += _functions_of_a_pass(type(module))
         due += (value for name, value in vars(module).items() if name not in _INTERNAL)
-    functions, objects = set[FunctionType](), set[int]()
+    functions, objects = set[FunctionType](), dict[int, Any]()
     for value in due:
         if isinstance(value, list | dict | set | ContextVar) or _is_plain_object(value):
-            objects.add(id(value))
+            objects[id(value)] = value
         for function in (one for one in _functions([value] * callable(value)) if one not in functions):
             functions.add(function)
             due += (*map(function.__globals__.get, names_in(function.__code__).globals), *closures_of([function]))
-    return {function.__code__ for function in functions}, objects
+    return functions, objects
 
 
 def globals_of(module: nn.Module) -> list[Any]:
@@ -141,11 +188,6 @@ def containers_in(value: Any, depth: int = 4) -> list[Any]:
     items = islice(own.values() if isinstance(own, dict) else own, _MOST_ITEMS)
     inner = [found for item in items if type(item) not in SCALARS for found in containers_in(item, depth - 1)]
     return inner if isinstance(own, tuple) else [own, *inner]
-
-
-def gradients_in(values: Sequence[Any]) -> dict[int, Tensor]:
-    """By `id`, the computed tensors with a gradient that these values hold."""
-    return {id(item): item for item in items_in(values) if type(item) is Tensor and item.grad_fn}
 
 
 def items_in(values: Sequence[Any]) -> list[Any]:

@@ -12,12 +12,11 @@ from torch import Tensor, nn
 from torch.utils.checkpoint import checkpoint
 
 from unbroken.cutting.attributes import (
+    Shared,
     closures_of,
     globals_of,
-    gradients_in,
     items_in,
     may_prepare,
-    shared_objects,
     snapshot,
 )
 from unbroken.cutting.calls import Anatomy, Call
@@ -25,10 +24,11 @@ from unbroken.cutting.outline import Outline
 from unbroken.cutting.replay import MODES, Make, Passed, Replay
 from unbroken.cutting.shell import ancestors, cannot_cut, hold, line_in
 from unbroken.cutting.shortcut import Shortcut, Shortcuts, has_log
-from unbroken.cutting.values import Values
+from unbroken.cutting.values import Values, tensors_in
 from unbroken.device.host import memory_of
 from unbroken.device.interface import default_device
 from unbroken.numerics.execution import CompiledCall
+from unbroken.numerics.extra_state import has_extra_state
 from unbroken.numerics.outputs import checked_outputs
 from unbroken.numerics.own_names import AROUND, OWN_NAMES, OwnNames, first_uses
 from unbroken.numerics.state import read_json, write_json
@@ -75,6 +75,24 @@ def _are_same(one: Sequence[Any], other: Sequence[Any]) -> bool:
     return len(one) == len(other) and all(map(is_, one, other))
 
 
+class ExtraStateOf(nn.Module):
+    """Gives a layer the extra state of a module that no layer holds, such as the model itself. Each has a copy."""
+
+    def __init__(self, model: nn.Module, path: str) -> None:
+        super().__init__()
+        vars(self).update(_model=model, _path=path)
+
+    def get_extra_state(self) -> Any:
+        model, path = vars(self)["_model"], vars(self)["_path"]
+        state = model.get_submodule(path).get_extra_state()
+        if any(tensor.isnan().any() for tensor in tensors_in(state)):  # It has read a stand-in.
+            raise cannot_cut(model, f"the extra state of {path or 'the model'} has values of another layer's weights")
+        return state
+
+    def set_extra_state(self, state: Any) -> None:
+        vars(self)["_model"].get_submodule(vars(self)["_path"]).set_extra_state(state)
+
+
 class Piece(nn.Module):
     compiled_call: CompiledCall | None = None
     """Set for `Job.compile`. Only the model's modules use it, since a replay cannot be one graph."""
@@ -94,14 +112,13 @@ class Piece(nn.Module):
         hold(self, model, paths)
         held = (*self.named_parameters(), *self.named_buffers())
         self._held = {name: anatomy.paths[id(tensor)] for name, tensor in held}
-        setattr(self, OWN_NAMES, OwnNames(paths, first_uses(model), _uses(model)))
         outer = {path: module for block in outline.blocks for path, module in ancestors(model, block).items()}
         within = {inner for block in outline.blocks for inner in model.get_submodule(block).modules()}
         plain = {path: one for path, one in model.named_modules() if one not in within and not list(one.parameters())}
         vars(self)[AROUND] = outer | plain
         own = set(self.modules()) if index < len(outline.layers) - 1 else set()
         self._shared = {
-            path: (shared_objects(unit, outer.values()), forward_hooks(unit))
+            path: (Shared(unit, outer.values()), forward_hooks(unit))
             for path, unit in self._units.items()
             if unit in own
         }
@@ -109,7 +126,21 @@ class Piece(nn.Module):
         self._outer = list(outer.values())
         self._nearby = outer | {f"own.{path}": module for path, module in self.named_modules() if path}
         self._may_skip_replay = self._may_skip_replay and not may_prepare((outer | plain).values(), own - {self})
+        paths |= self._hold_extra_state(outer, plain)
+        setattr(self, OWN_NAMES, OwnNames(paths, first_uses(model), _uses(model)))
         self.train()
+
+    def _hold_extra_state(self, outer: Mapping[str, nn.Module], plain: Mapping[str, nn.Module]) -> dict[str, str]:
+        """Returns the paths by the names of the new attributes."""
+        model, layers = self._anatomy.model, self._outline.layers
+        held = {inner for layer in layers for path in layer.modules for inner in model.get_submodule(path).modules()}
+        tensors = layers[self._index].tensors
+        whole = {path: one for path, one in plain.items() if self._anatomy.tensors_of(one) <= tensors}
+        owners = [path for path, one in {**outer, **whole}.items() if has_extra_state(one) and one not in held]
+        names = {f"extra_state_{number}": path for number, path in enumerate(owners)}
+        for name, path in names.items():
+            self.add_module(name, ExtraStateOf(model, path))
+        return names
 
     def train(self, mode: bool = True) -> "Piece":
         """What the builder has left in eval mode stays so."""
@@ -165,7 +196,7 @@ class Piece(nn.Module):
         """All that `forward` could set for this layer's modules, beside their arguments."""
         found = [value for values in snapshot(self._nearby).values() for value in values]
         found += [module.training for module in self._nearby.values()]
-        shared = [one for objects, _ in self._shared.values() for one in objects]
+        shared = [one for of_unit, _ in self._shared.values() for one in of_unit.objects]
         return [*found, *items_in(shared), *(value for module in self._outer for value in globals_of(module))]
 
     def _takes_only_inputs_and_constants(self, call: Call, inputs: Sequence[Any], values: Values) -> bool:
@@ -201,16 +232,16 @@ class Piece(nn.Module):
         return function(*args, **kwargs)
 
     def _make_watched(self, call: Call, key: str, args: Sequence[Any], kwargs: Mapping[str, Any]) -> Any:
-        """Only this process would have a loss that a module leaves in a global, or that a passing hook takes."""
-        shared = []
-        if call.is_unit and call.name in self._shared:
-            objects, usual = self._shared[call.name]
-            shared = objects + closures_of(one for one in forward_hooks(self._units[call.name]) if one not in usual)
-        if not shared:
+        """Only this process would have a value that a module leaves in a global, or that a passing hook takes."""
+        if not (call.is_unit and call.name in self._shared):
             return self._make(call, key, args, kwargs)
-        before, result = gradients_in(shared), self._make(call, key, args, kwargs)
-        if gradients_in(shared).keys() - before.keys():
-            reason = f"{call.name} leaves a tensor with a gradient in a global, a shared object or a hook's variable"
+        shared, usual = self._shared[call.name]
+        passing = closures_of(one for one in forward_hooks(self._units[call.name]) if one not in usual)
+        if not (shared or passing):
+            return self._make(call, key, args, kwargs)
+        before, result = shared.contents(passing), self._make(call, key, args, kwargs)
+        if left := shared.left_since(before, passing):
+            reason = f"{call.name} leaves {left} in a global, a shared object or a hook's variable"
             raise cannot_cut(self._anatomy.model, f"{reason}. Return it, or keep it in an attribute", line_in())
         return result
 

@@ -20,6 +20,13 @@ KEY = "_extra_state"
 """The key of a module's extra state in its `state_dict`."""
 
 
+def has_extra_state(module: nn.Module) -> bool:
+    kind = type(module)
+    return (
+        kind.get_extra_state is not nn.Module.get_extra_state and kind.set_extra_state is not nn.Module.set_extra_state
+    )
+
+
 class ExtraState:
     """The extra state of all modules in one layer."""
 
@@ -28,8 +35,7 @@ class ExtraState:
         self._owners = {
             f"{path}.{KEY}": module
             for path, module in layer.named_modules(prefix=str(index), remove_duplicate=False)
-            if type(module).get_extra_state is not nn.Module.get_extra_state
-            if type(module).set_extra_state is not nn.Module.set_extra_state
+            if has_extra_state(module)
         }
 
     def state(self) -> State:

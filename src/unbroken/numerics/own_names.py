@@ -29,7 +29,7 @@ class OwnNames:
     def path_of(self, name: str) -> str:
         """The path in the uncut model of what has this `name` in the module."""
         attribute, dot, rest = name.partition(".")
-        return self.paths[attribute] + dot + rest
+        return f"{self.paths[attribute]}{dot}{rest}".removeprefix(".")
 
 
 def first_uses(model: nn.Module) -> dict[str, str]:

@@ -36,7 +36,7 @@ def plain_keys(layer: nn.Module, index: int) -> dict[str, list[str]]:
     """From each key of the layer's `state_dict` to those that the uncut model's has for that tensor."""
     owns = {path: own for path, module in layer.named_modules() if (own := vars(module).get(OWN_NAMES))}
     places = {
-        f"{path}.{attribute}.".removeprefix("."): f"{own_path}."
+        f"{path}.{attribute}.".removeprefix("."): f"{own_path}.".removeprefix(".")
         for path, own in owns.items()
         for attribute, own_path in own.paths.items()
     }

@@ -60,13 +60,14 @@ def replay(directory: str, file: JobFile, number: int, from_save: int | None, sh
         show(f"a fork of {fork.describe()}")
     show(f"replaying steps {start + 1} to {number} from {f'the checkpoint of step {start}' if start else 'the start'}")
     evidence, matches = defaultdict(list), True
+    rescheduled = max((one.before for one in ledger.read(store).revisions_of("lr_scheduler")), default=0)
     for record in read_evidence(store):
         if start < record.step <= number:
             evidence[record.step].append(record)
     for step, before, after, result in train(model, start):
         totals = result.loss, result.grad_norm, result.count
         new = Stepped(0, result.step, *totals, model_hash(after), 0, result.examples, metrics=result.metrics)
-        found = list(_contradictions(step, after, evidence[new.step], model.in_graphs()))
+        found = list(_contradictions(step, after, evidence[new.step], model.in_graphs(), rescheduled))
         if differing := history_checks.differences(new, reports.get(new.step, new)):
             found.insert(0, f"replay and history: {differing}")
         if found and new.step == 1 and run.origin and preflight.older_run:
@@ -157,18 +158,22 @@ def _refuse_other_inputs(store: Store, model: Model, preflight: PreflightResult,
 
 
 def _contradictions(
-    step: Step, after: Mapping[str, Digests], evidence: list[Evidence], in_graphs: tuple[str, ...]
+    step: Step, after: Mapping[str, Digests], evidence: list[Evidence], in_graphs: tuple[str, ...], rescheduled: int
 ) -> Iterator[str]:
-    """Where a worker's own log disagrees with the replay. This identifies the worker that miscalculated."""
+    """Where a worker's own log disagrees with the replay. This identifies the worker that miscalculated.
+
+    Only the weights are comparable for format 2, and for the generations below `rescheduled`, which had another
+    `lr_scheduler`.
+    """
     for record in evidence:
         for batch, loss in sorted(record.losses.items()):
             if loss != (correct := step.losses.get(batch)):
                 yield f"{record.worker} got the loss and count {loss} for micro-batch {batch}, not {correct}"
-        of_format_2 = set(in_graphs) - set(record.in_graphs)  # Only their weights are still hashed alike.
+        older = record.after.keys() if record.generation < rescheduled else set(in_graphs) - set(record.in_graphs)
         if differing := [
             describe_state(name)
             for name, digests in record.after.items()
-            if (digests.weights != after[name].weights if name in of_format_2 else digests != after.get(name))
+            if (digests.weights != after[name].weights if name in older else digests != after.get(name))
         ]:
             yield f"{record.worker} had a different state of {', '.join(differing)}"
 
