@@ -537,7 +537,8 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 
 | bug | status |
 |---|---|
-| [The export lacks the extra state of a `model` itself](export-lacks-the-model-s-extra-state.md) | **open** |
+| [The export lacks the extra state of a `model` itself](export-lacks-the-model-s-extra-state.md) | fixed |
+| [A run that was extended kept the rate that its scheduler had for the step after the end](next-rate-outlives-a-new-end.md) | fixed |
 | [A coordinator that was elected after the run had finished evicted healthy workers](successor-evicts-a-finished-run.md) | fixed |
 | [Hosts that started one after another all connected to the coordinator](trickling-crowd-is-not-seen.md) | fixed |
 | [A count for a log is refused if it shares a dictionary with a setting](count-among-settings-is-refused.md) | **open** |

@@ -1,6 +1,6 @@
 # The export lacks the extra state of a `model` itself
 
-Severity: broken promise. Status: open.
+Severity: broken promise. Status: fixed.
 
 **How it showed.** A job's `model` had `get_extra_state`, at its root or in a module without parameters outside the blocks. It trained, but `load_export` refused its export, which "lacks _extra_state". `--init-from` refuses such a model's torch.distributed.checkpoint too.
 
@@ -8,6 +8,6 @@ Severity: broken promise. Status: open.
 
 **Cause.** Only the modules that a layer holds have their extra state saved, and no layer holds these.
 
-**Fix.** None yet.
+**Fix.** Each layer runs its own copy of those modules, so each now saves and loads their extra state.
 
-**Test.** `tests/test_open_finds.py::test_the_export_of_a_model_with_extra_state_loads` is expected to fail.
+**Test.** `tests/cutting/test_extra_state.py::test_it_is_exported_and_imported`.

@@ -165,6 +165,15 @@ def test_a_resume_may_choose_its_decay(tmp_path: Path, name: str) -> None:
     assert_like_the_reference(tmp_path / "run", tmp_path / "whole")
 
 
+def test_a_checkpoint_s_next_rate_follows_steps_from_a_file_of_settings(tmp_path: Path) -> None:
+    loaded = f"import json\nSTEPS = DECAY_FROM = json.load(open('{tmp_path}/settings.json'))['steps']"
+    text = edit(JOB, "DECAY_FROM = 1000", loaded, "steps=steps", "steps=STEPS")
+    for steps, name in ((4, "run"), (8, "run"), (8, "whole")):
+        (tmp_path / "settings.json").write_text(f'{{"steps": {steps}}}')
+        train(tmp_path, text, name=name)
+    assert_like_the_reference(tmp_path / "run", tmp_path / "whole")
+
+
 def test_all_three_change_at_once_and_the_tools_follow(tmp_path: Path) -> None:
     train(tmp_path, sequential(None))
     before = contents(tmp_path / "run")
@@ -189,7 +198,7 @@ def test_all_three_change_at_once_and_the_tools_follow(tmp_path: Path) -> None:
 def test_a_cluster_takes_a_new_future_through_faults_and_turns_the_old_job_away(
     tmp_path: Path, stages: int, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    """With one stage a replica hands the loaded state over. With three, the old checkpoint is loaded again."""
+    """With one stage the replicas go on with the state that they have loaded. With three, the old checkpoint is loaded again."""
 
     def trapped(text: str) -> str:
         text = edit(text, "import torch\n", "import os, torch, traps\n", "] * 2,", "] * 3,")
@@ -215,7 +224,7 @@ def test_a_cluster_takes_a_new_future_through_faults_and_turns_the_old_job_away(
             assert "differs from that of the hosts that are training, in lr_scheduler and the weights" in refusal
             job.write_text(changed)
             os.kill(victim, signal.SIGKILL)
-            host.wait_for("layout", lambda layout: len(pids(layout)) == 3 and victim not in pids(layout))
+            host.wait_for("layout", lambda layout: victim not in pids(layout))
             trap = trial.arm("applying", "kill")
         trap.fired()
         trial.finish(host)

@@ -156,7 +156,7 @@ def variable() -> tuple[Callable[[float], None], Callable[[], float]]:
 def leaving_a_number(write: Callable[[float], None], read: Callable[[], float]) -> nn.Module:
     class Inner(Block):
         def forward(self, x: Tensor) -> Any:
-            if current_step() > 1:
+            if len(x) == 1:  # Only a step's last micro-batch is so short.
                 write(x.std().item())
             return super().forward(x)
 

@@ -115,9 +115,15 @@ def revision(store: Store, state: LedgerState, preflight: PreflightResult) -> Re
         return None
     parts = replaced_parts(was, now)
     # A file of settings or a variable may be what changes the rates.
-    has_other_rates = preflight.rates.first_difference(read_rates(store) or RateHashes())
-    if has_other_rates and now.may_replace(was, "lr_scheduler") and "lr_scheduler" not in parts:
-        parts.insert(0, "lr_scheduler")
+    first = preflight.rates.first_difference(read_rates(store) or RateHashes()) if preflight.rates.owners else None
+    if first and "lr_scheduler" not in parts:
+        if now.may_replace(was, "lr_scheduler"):
+            parts.insert(0, "lr_scheduler")
+        elif first - 1 in state.saved_steps:
+            raise Refused(
+                f"lr_scheduler gives step {first} other rates than the run's checkpoint holds for it. Undo the change, "
+                "or fork the run with --init-from."
+            )
     if not parts and was.kinds == now.kinds:
         return None
     before = first_generation(_highest_term(store, state.timeline) + 1, 0)

@@ -92,7 +92,7 @@ def _kind(state: LayerState) -> str:
 
 
 def scheduler_hashes(model: Model, state: LayerState) -> bytes:
-    """The hash of each step's settings."""
+    """The hash of each step's settings. The last checkpoint holds those of one more step, so that is included."""
     trial, hashes = miniature(model, state), list[int]()
     if trial is None:
         return b""
@@ -112,6 +112,8 @@ def scheduler_hashes(model: Model, state: LayerState) -> bytes:
             return scheduler_hashes(model, state)
         if done < steps.stop:
             break
+    if done == model.job.steps:
+        hashes.append(settings_hash(scheduled_groups(trial)))
     return numpy.array(hashes, _HASH).tobytes()
 
 
