@@ -16,7 +16,7 @@ from contextvars import ContextVar
 from functools import cache
 from itertools import islice, repeat
 from numbers import Number
-from types import CellType, CodeType, FunctionType, ModuleType, SimpleNamespace
+from types import CodeType, FunctionType, ModuleType, SimpleNamespace
 from typing import Any
 
 from torch import Tensor, nn
@@ -92,6 +92,7 @@ class Shared:
         self._read = {name for names in read for name in (*names.globals, *names.attributes, *names.texts)}
         self._reads_any = any(names.computes_names for names in read) or not self._read.isdisjoint(("values", "items"))
         self._variables = _variables(writers, readers, self._read)
+        self._read.update(name for _, _, name in self._variables)
 
     def __bool__(self) -> bool:
         return bool(self.objects or self._variables)
@@ -131,12 +132,12 @@ def _variables(
         found += [(_attribute, owner, name) for name in _stored(code, "STORE_ATTR") & read for owner in owners]
         for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
             if id(cell) in cells and name in _stored(code, "STORE_DEREF"):
-                found.append((_attribute, cell, "cell_contents"))
+                found.append((lambda cell, _: attributes_of(cell).get("cell_contents"), cell, name))
     return found
 
 
 def _attribute(owner: Any, name: str) -> Any:
-    return (attributes_of(owner) if isinstance(owner, CellType) else vars(owner)).get(name)
+    return vars(owner).get(name)
 
 
 def may_prepare(around: Iterable[nn.Module], held: Iterable[nn.Module]) -> bool:
