@@ -84,6 +84,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [no-guesses.md](no-guesses.md) | A lost ledger, a changed buffer and an unknown source are left to the user, and a grown source goes on. |
 | [forks.md](forks.md) | A new run begins from another's checkpoint, with a changed recipe. |
 | [distributed-checkpoints.md](distributed-checkpoints.md) | A run begins from a torch.distributed.checkpoint, and exports one, a layer at a time. |
+| [another-future.md](another-future.md) | A resume may replace the schedule, a mixture's weights and the evaluation, if no trained step changes. |
 | [edited-resumes.md](edited-resumes.md) | Refusing a resume whose data or code has changed where the preflight does not look. |
 | [store-trouble.md](store-trouble.md) | Two bugs: checkpoints stopped when two hosts lost the store, and a full store was reported late. |
 
@@ -222,7 +223,7 @@ The targets of 0.4, each with its figure, its bottleneck and what to try next:
 | Real pools | Two sites keep 94% of the speed at 20 Mbit/s ([sites.md](sites.md)), and nine hosts keep 90% under churn, but 76% if their memory is full ([newcomers-and-churn.md](newcomers-and-churn.md)), in one run each. Large mixed pools have only been planned. | A full worker has no room for a repair, so its step starts over. A lost site costs a restore. | Have the planner value that room. Join in the middle of a long step. Price transfers between sites. |
 | No restore for one lost host, and cheap faults with a large state | 100 kills and freezes in two stages of two machines gave 13 undone steps and no restore ([earlier-state.md](earlier-state.md)). With 2 GiB, a join stalls for 1.4 to 2.2 s, which with ample memory is worse than the 1.0 s before, and a restore takes 4 to 8 s, where a copy takes 0.4 ([cost-of-a-fault.md](cost-of-a-fault.md#with-a-large-state)). | New pages, and building layers that are then overwritten. A frozen partner in an update is awaited until its eviction. | Read a checkpoint while the layers are built. Undo a tie too. Overlap a GPU's copy to the host with the passes. |
 | The user's own module, and a live run | `Job(model=...)` has the speed of a cut by hand, within the noise of 2%, and starts 5 s later for 16 blocks ([whole-modules.md](whole-modules.md)). `save`, `stop`, `drain`, `evaluate` and several held-out sets work, on up to 12 hosts, and so do [distributed checkpoints](distributed-checkpoints.md). | The first host, and `plan`, run the whole module three times in one process. `CausalLM` has its own trial and its own answers for other layers. | Compare the layers side by side. Give `CausalLM` the log at the next revision of the arithmetic. |
-| A resume with another future | Not built for `lr_scheduler`, a `Mixture`'s weights or the evaluation. | A checkpoint holds the rate of the next step too, and the table of rates ends at the last. Stored pins of the code include all three. | Accept a stock scheduler whose settings agree up to the step after the last one trained. Pin a form of the code without these fields beside today's. |
+| A resume with another future | Built for `lr_scheduler`, a `Mixture`'s weights and the evaluation ([another-future.md](another-future.md)). | The first update replays the schedule, for 3 to 6 s a layer state at step 100,000. Only the job file is sliced. | Replay once for all layer states of a kind. Slice other modules and files of settings. |
 | Steady tests | The gate, declared times and `make quick` exist ([steady-tests.md](steady-tests.md)). The three passes in a row, one beside 16 busy processes, have not run. | The failure detector keeps the real clock. | Run `make record` on an idle machine. |
 | src/ below 74,000 lines | 82,700. | The features added far more than they replaced, and hardly a line is dead or repeated. | Decide on [the deletions that cost a feature or a promise](what-could-go.md), and put `CausalLM` wholly on `cutting/`. Rerouting, lent sums and reading ahead have shown no gain in a whole run: measure them again, and delete what does not pay. |
 
@@ -239,7 +240,7 @@ Faults:
 
 - **The open bugs** are in [the index of bugs](bugs/README.md), and among the [manual's limits](../docs/limits.md#open-bugs).
 - **A stop during a first stalled update saves nothing with three or more holders,** where `fd492f3f` saved. That is the price of [not copying the state](bugs/first-stall-of-all-holders-saves-nothing.md) in every step.
-- **An independent tester found silently wrong models under `Job(model=...)` in four rounds** ([test-of-cutting-and-sweeps.md](test-of-cutting-and-sweeps.md)). Those are fixed, but some guards read the module's code, so test it again. A plain number that a block writes to a global only after step 1 still goes unnoticed.
+- **An independent tester found silently wrong models under `Job(model=...)` in four rounds** ([test-of-cutting-and-sweeps.md](test-of-cutting-and-sweeps.md)). Those are fixed, but some guards read the module's code, so test it again. A number that one block writes to a global for another block, and only after step 1, still goes unnoticed, as it does with `layers`.
 - **Three late evictions are unexplained:** 5.03 s in seed 47000000613, and two in `unbroken chaos` while all hosts of a layout were lost or frozen.
 - **The audits excuse any restore after a lost witness,** although that is now allowed only if a copy had no room. The simulation never lends sums in shared memory.
 - **`make rehearse`, the cluster's audit on one machine, has not passed as a whole.** It has had too few cores for its time limits, and four of its checks each misjudge one case ([one-audit-harness.md](one-audit-harness.md)).

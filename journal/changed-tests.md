@@ -1822,3 +1822,14 @@ An independent reader, a model that wrote none of the changes, read every line t
 | Everything else | New cases, or names and signatures. As strict. |
 
 `test_tensors_stay_on_a_host_s_gpus…` failed once, since its last kill fell between the truncation and the writing of a worker's count of copied bytes. The job now replaces that file in one step. The test's own lines are unchanged, and no independent reader has seen this.
+
+## A resume with another future
+
+No independent reader has seen these yet.
+
+| change | why |
+|---|---|
+| `verify` after a resume has replaced `lr_scheduler` | For the steps that both schedules have trained, it compares only the weights' hashes, and so does `replay`. Other runs are checked as before. |
+| `verify`'s evaluations | One is due before each step that the history has, where it was due before each step up to the last. A missing step is still reported. After a change of the evaluation, each period is checked by itself, and `--against` compares the last. |
+| `LeavesAGlobal` in `tests/cutting/test_refusals.py` | It is still refused before step 1, now with its cause and at the block's call. |
+| The expected failure for a model's extra state | It passes, as part of `tests/cutting/test_extra_state.py`. |

@@ -7,7 +7,7 @@ An independent tester, a model, wrote its own jobs. Its judges were its own plai
 | About 100 modules, 12 of them from transformers, on ragged batches | Eight dropped an auxiliary loss or read a stale buffer in silence. Fixed. transformers' `output_hidden_states` and `output_router_logits` were refused. |
 | 25 ways to initialise | A reused NumPy array gave wrong weights, and `init_weights` overwrote what a constructor had loaded. Fixed, and later also for [a change in few places](bugs/reused-array-gives-other-weights.md). An `init_weights` that the plain loop never calls may still be called, as the manual says. |
 | 19 uses of `accumulate` and `after_step` | One that wrote a large weight through `.data` was evicted as corrupt until the run failed. It is now refused. |
-| 11 trips into a distributed checkpoint and back | No wrong value. Adafactor, nested extra state and a repeated block were refused. Fixed, except for [extra state outside the blocks](bugs/export-lacks-the-model-s-extra-state.md). |
+| 11 trips into a distributed checkpoint and back | No wrong value. Adafactor, nested extra state and a repeated block were refused. Fixed, and later also for [extra state outside the blocks](bugs/export-lacks-the-model-s-extra-state.md). |
 | `CausalLM(tokenizer=)`, tied and untied | The losses were within 1e-6 of those after `resize_token_embeddings`. |
 | 13 counts, with and without an unrelated `unchecked` name | That name switched all trials off, and a run exited 0 with wrong bits. Fixed, and later also for [counts without a name](bugs/unchecked-hides-other-counts.md). |
 | 20 flipped bits in weights, moments and frozen weights, among kills, freezes and 15 stops | All bits were the reference's, and every stop saved its last step. `verify` once failed a sound run. Fixed. |

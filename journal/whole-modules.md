@@ -55,7 +55,8 @@ Step 1 came after 23 to 27 s, against 10 s, since every block had its own class 
 
 - **The trial can tell which attributes a block leaves.** An independent test had a block that sets `self.aux` only for some batches, and a hook that fills the parent's dictionary for later steps. Both losses were dropped in silence.
   The attributes that a call may set now come from its code. Each is logged, or else has a value in other layers that stops the run if it is used.
-  The same test then lost late losses in an object among the arguments, and in a global. The first is now logged, and the second stops the run. A plain number that a block writes to a global only after step 1 is still not seen.
+  The same test then lost late losses in an object among the arguments, and in a global. The first is now logged, and the second stops the run. So does a plain number, if `forward` names its variable, attribute or key.
+  One that only another block reads is not seen, as with `layers`: all blocks have the same code, so that rule would refuse every count that they keep for a log.
 - **Comparing attributes shows what `forward` has set.** With a shortcut for each length, a buffer that `forward` rebinds by the length went stale, and the loss was off by 4%. Now `forward`'s code decides.
 - **A layer meets only inputs of its own mode and step.** The checks give it others. It now replays in the log's mode, and another branch is an ordinary error of the pass.
 - **An `autograd.Function` can be seen through.** It gives its results their gradient afterwards, so it is one call.

@@ -198,7 +198,7 @@ def test_all_three_change_at_once_and_the_tools_follow(tmp_path: Path) -> None:
 def test_a_cluster_takes_a_new_future_through_faults_and_turns_the_old_job_away(
     tmp_path: Path, stages: int, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    """With one stage the replicas go on with the state that they have loaded. With three, the old checkpoint is loaded again."""
+    """With one stage the replicas go on. With three, a fault has the old checkpoint loaded again."""
 
     def trapped(text: str) -> str:
         text = edit(text, "import torch\n", "import os, torch, traps\n", "] * 2,", "] * 3,")

@@ -97,7 +97,6 @@ class Entrance:
         self._reserved = LastEntry(run)
         self._search: LaunchSearch | None = None
         self._went_back: events.Started | None = None
-        self._revise: Revise | None = None
         self._room: RoomToLaunch | None = None
         """Set once this host is about to launch. No coordinator would then make room in a full store."""
 
@@ -205,18 +204,22 @@ class Entrance:
                 return None
             course = resuming.new_course(host.store, state, self._rates, self._preflight.job.order)
             self._own = replace(self._own, course=course)
-            self._revise = resuming.revision(host.store, state, self._preflight)
-            if self._revise and "weights" in self._revise.parts:  # Others may have trained on while this host waited.
-                job_checks.match_data(host, self._preflight)
+            revised = self._revisions(state)
             update_run_record(host.store, self._preflight, is_first=True)
         keep = self._unspent_keep_flags(outcome, state)
         if outcome is Outcome.JOIN:
             remember_keep(host.store, *keep)
             return self._as_guest(state)
         record_job_file(host.store, self._preflight)
-        launch, revised = replace(self._own, time=time.time()), [self._revise] if self._revise else []
+        launch = replace(self._own, time=time.time())
         Ledger(host.store).begin(launch, state.launch, lambda now: [*revised, *keep_changes(*keep, now)])
         return None
+
+    def _revisions(self, state: LedgerState) -> list[Revise]:
+        revise = resuming.revision(self._host.store, state, self._preflight)
+        if revise and "weights" in revise.parts:  # Others may have trained on while this host waited.
+            job_checks.match_data(self._host, self._preflight)
+        return [revise] if revise else []
 
     def _agree_on_metrics(self, launch: Launch | None) -> None:
         if (own := self._own.metrics) is None:
@@ -248,9 +251,6 @@ class Entrance:
     def _as_founder(self, state: LedgerState) -> Membership:
         Ledger(self._host.store).append()  # The answer to the launch may have been lost before it was durable.
         agree_on_rates(self._host.store, self._rates, is_first=True)
-        if self._revise and self._revise.parts:
-            self._host.held_warnings.append(resuming.describe_revision(self._revise))
-            self._revise = None
         if not self._host.is_local:
             own, reserved = LastEntry.of(self._run, state), self._reserved
             self._memory.record_launch(replace(own, provisional=reserved.provisional, displaced=reserved.displaced))

@@ -95,8 +95,6 @@ def reference(
         if revise := resuming.revision(store, state, preflight):
             check_past_turns(store, empty_model(job), revise.future, revise.step)
             state = ledger.append(revise)
-        if revise and revise.parts:
-            warn(resuming.describe_revision(revise))
         job = as_forked(job, msgspec.structs.replace(of_run, schedule=state.schedule))
         update_run_record(store, preflight, is_first=True)
         record_job_file(store, preflight)
@@ -136,6 +134,8 @@ def reference(
         last_good = StateHashes()
         stack.push(save_last_good_step)
         report(events.Started(time.time(), None, run.first_step, None, job.steps))
+        if revise and revise.parts:
+            report(events.Warned(time.time(), revise.warning()))
         began = flushed = time.time()
         warned = False
         model = empty_model(job)

@@ -21,7 +21,7 @@ from unbroken.checkpoint.store import Store
 from unbroken.comm.messages import first_generation, first_term, term_of
 from unbroken.errors import Refused
 from unbroken.numerics.data_order import DataOrder, first_step_of_another_size
-from unbroken.numerics.future import describe_parts, replaced_parts
+from unbroken.numerics.future import replaced_parts
 from unbroken.numerics.rate_hashes import RateHashes
 from unbroken.preflight.fingerprint import PreflightResult
 
@@ -128,12 +128,6 @@ def revision(store: Store, state: LedgerState, preflight: PreflightResult) -> Re
         return None
     before = first_generation(_highest_term(store, state.timeline) + 1, 0)
     return Revise(now, tuple(parts), last_step(store, run)[0], before)
-
-
-def describe_revision(revise: Revise) -> str:
-    return (
-        f"This resume changes {describe_parts(revise.parts)} after step {revise.step}. The steps so far stay the same."
-    )
 
 
 def _highest_term(store: Store, timeline: int) -> int:

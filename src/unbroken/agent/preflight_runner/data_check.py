@@ -69,7 +69,7 @@ _TRIAL_SECONDS = 0.5
 """How far the loading may fall behind that pace. It gives up then, so a large data set costs little more than this."""
 _PINNED_SHARE = 0.1
 """The share of those two times that data gets whose pins do not depend on these loads."""
-_NUMBERS = "the numbers that it holds"
+_NUMBERS = "its numbers for training"
 _DROP_IT = "If that is a rank, a folder, a time or an id of the process, drop it in `collate`"
 
 
@@ -155,7 +155,8 @@ class DataCheck:
         others = imported_code(), memory.settings, stamps_of_reads(job, loaded.read, reads)
         self._numbers, self._loader = memory.numbers, memory.numbers + digest(repr(others).encode())
         """The hash of all that turns the data into examples and is not pinned. It begins with that of the numbers."""
-        self._parts = {_NUMBERS: memory.numbers_of_past, "its strings": memory.words_of_past} | library_versions()
+        self._parts = {_NUMBERS: memory.numbers_of_past, "its texts for training": memory.words_of_past}
+        self._parts |= library_versions()
         """What may alter the examples so far, as a moved file or a new comment in the code does not."""
         self._older_parts = {"its numbers": memory.numbers, "its texts": memory.words}
         """Earlier versions stored these instead, which take in the held-out sets and a mixture's weights."""

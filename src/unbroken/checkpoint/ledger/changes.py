@@ -58,6 +58,9 @@ class Revise(_Change, frozen=True, tag="revise"):
     def describe(self) -> str:
         return f"a resume changed {describe_parts(self.parts)} after step {self.step}"
 
+    def warning(self) -> str:
+        return f"This resume changes {describe_parts(self.parts)} after step {self.step}. Earlier steps stay the same."
+
 
 class SetMetrics(_Change, frozen=True, tag="set metrics"):
     """The first host with workers gives the launch its `metrics`."""

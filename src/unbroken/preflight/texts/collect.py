@@ -22,7 +22,7 @@ from unbroken.numerics.job_file import JobFile
 from unbroken.preflight.fingerprint import PreflightResult
 from unbroken.preflight.texts.changes import Inputs, JobTexts, Kind, Text
 from unbroken.preflight.texts.formatting import parsed_yaml, without_formatting
-from unbroken.preflight.texts.futures import slice_futures
+from unbroken.preflight.texts.futures import may_set_a_future, slice_futures
 from unbroken.preflight.texts.libraries import library_texts
 from unbroken.preflight.texts.own_code import JOB_FILE, OwnModule, own_modules, parse
 from unbroken.preflight.texts.pass_inputs import PassInputs
@@ -91,9 +91,10 @@ def collect(job: Job, file: JobFile, imported: Iterable[str], read: Collection[s
     texts, sources = _of_files(modules, files_of_settings(job, read))
     futures = dict.fromkeys(PARTS, "")
     for name, module in sorted(modules.items()):
-        key = name if name == JOB_FILE else f"the module {name}"
-        texts[key], hashes = _with_freer_code(texts[key], module.tree, name == JOB_FILE, values)
-        futures |= {part: futures[part] + hashed for part, hashed in hashes.items()}
+        if name == JOB_FILE or may_set_a_future(module.tree):
+            key = name if name == JOB_FILE else f"the module {name}"
+            texts[key], hashes = _with_freer_code(texts[key], module.tree, name == JOB_FILE, values)
+            futures |= {part: futures[part] + hashed for part, hashed in hashes.items()}
     texts = arguments | texts | library_texts(libraries | _BEHIND_CAUSAL_LM.intersection(sys.modules))
     nodes = [node for module in modules.values() for node in ast.walk(module.tree)]
     calls = [node for node in nodes if isinstance(node, ast.Call)]

@@ -56,11 +56,16 @@ def slice_futures(module: ast.Module, fields: Collection[str], is_job_file: bool
     return Slice(idle, {part: [node for node in in_order if node in nodes] for part, nodes in of_parts.items()})
 
 
-def _weights(node: ast.AST, idle: set[ast.AST]) -> Iterator[ast.AST]:
-    if isinstance(node, ast.Call) and called_name(node) == "Mixture":
-        yield from (*node.args[1:2], *(keyword for keyword in node.keywords if keyword.arg == "weights"))
-    for child in ast.iter_child_nodes(node):
-        yield from () if child in idle else _weights(child, idle)
+def may_set_a_future(module: ast.Module) -> bool:
+    return any(isinstance(node, ast.Call) and called_name(node) in ("Job", "Mixture") for node in ast.walk(module))
+
+
+def _weights(module: ast.Module, idle: set[ast.AST]) -> Iterator[ast.AST]:
+    reached: list[ast.AST] = [module]
+    for node in reached:
+        reached += (child for child in ast.iter_child_nodes(node) if child not in idle)
+        if isinstance(node, ast.Call) and called_name(node) == "Mixture":
+            yield from (*node.args[1:2], *(keyword for keyword in node.keywords if keyword.arg == "weights"))
 
 
 def _definitions(module: ast.Module) -> Iterator[tuple[ast.AST, set[str]]]:
