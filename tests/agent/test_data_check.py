@@ -302,7 +302,7 @@ def test_a_vote_says_which_rates_came_before_it_even_beyond_the_table(scheduler:
     """The rate falls within the steps that other hosts have trained. The run then goes back, and skips steps again."""
     job = decays(12, scheduler, steps=30)
     whole, model = rates_of(job), empty_model(job)
-    model.rates = rates_of(replace(job, steps=10))
+    model.rates = rates_of(replace(job, steps=9 if scheduler else 10))  # A scheduler's table has one more step.
     model.build(0, at_start=False)
     for step in (11, 20, 21, 13, 25):
         share = Step(model, [], step)._rate_share()

@@ -5,6 +5,7 @@ import dataclasses
 from collections.abc import Callable
 from pathlib import Path
 
+import numpy
 import pytest
 import torch
 from torch import Tensor, nn
@@ -135,3 +136,14 @@ def test_a_constructor_may_leave_its_init_weights_out() -> None:
             nn.init.zeros_(self.head.weight)
 
     assert state_of(Optional)["head.weight"].all()
+
+
+def test_word_vectors_may_come_from_a_legacy_constructor() -> None:
+    vectors = numpy.random.default_rng(0).normal(size=(modules.VOCABULARY, modules.WIDTH))
+
+    def build() -> nn.Module:
+        model = modules.Base()
+        model.embed = nn.Embedding.from_pretrained(torch.FloatTensor(vectors), freeze=False)
+        return model
+
+    assert torch.equal(state_of(build)["embed.weight"], torch.from_numpy(vectors).float())

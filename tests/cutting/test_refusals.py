@@ -217,6 +217,23 @@ def test_a_later_branch_that_needs_more_stops_the_run() -> None:
         inprocess.train(cut(job_with(Late)))
 
 
+def test_a_forward_that_replaces_a_buffer_of_the_model_is_refused() -> None:
+    class Centered(Base):
+        def __init__(self) -> None:
+            super().__init__()
+            self.register_buffer("center", torch.zeros(modules.VOCABULARY))
+
+        def forward(self, tokens: Tensor) -> Tensor:
+            logits: Tensor = super().forward(tokens)
+            if not self.training:
+                return logits - self.center
+            self.center: Tensor = self.center.lerp(logits.detach().mean((0, 1)), 0.5)
+            return logits
+
+    with pytest.raises(Refused, match="its forward pass changes center"):
+        cut(job_with(Centered))
+
+
 def tied_by_memory() -> nn.Module:
     model = Base()
     model.head.weight.data = model.embed.weight.data

@@ -1,5 +1,6 @@
 """Modules in many styles train as their own plain loops do."""
 
+import dataclasses
 import gc
 
 import pytest
@@ -80,3 +81,18 @@ def test_a_module_follows_its_own_plain_loop(name: str) -> None:
 def test_a_plain_block_needs_no_replay(name: str, is_plain: bool) -> None:
     outline = find_outline(empty_model(modules.job(name)))
     assert [layer.may_skip_replay for layer in outline.layers[1:-1]] == [is_plain] * modules.DEPTH
+
+
+def test_a_model_of_transformers_with_its_cache_and_its_own_loss() -> None:
+    transformers = pytest.importorskip("transformers")
+    sizes = {"hidden_size": 32, "intermediate_size": 64, "num_hidden_layers": 3, "num_attention_heads": 4}
+    config = transformers.LlamaConfig(vocab_size=80, **sizes)
+    rows = torch.randint(80, (14, 8), generator=torch.Generator().manual_seed(0))
+    job = dataclasses.replace(
+        modules.job("looped"),
+        model=lambda: transformers.LlamaForCausalLM(config),
+        dataset=[({"input_ids": row, "labels": row}, row) for row in rows],
+        loss=lambda output, target: (output.loss * target[:, 1:].numel(), target[:, 1:].numel()),
+    )
+    expected = plain_loop(job, whole_model(job, initial_state(layered := cut(job))))
+    torch.testing.assert_close([point[:2] for point in inprocess.train(layered)[0]], expected, rtol=1e-5, atol=1e-5)

@@ -47,7 +47,7 @@ def test_a_run_resumes_on_another_layout_but_not_with_another_schedule(tmp_path:
         return done.bits(), done.errors
 
     first, _ = run("lambda", 6, "--workers", 2, "--stages", 2)
-    assert "lr_scheduler's rates at step 4" in run("other lambda", 12, "--workers", 1, status=2)[1]
+    assert "lr_scheduler gives step 5 other rates" in run("other lambda", 12, "--workers", 1, status=2)[1]
     second, _ = run("lambda", 12, "--workers", 2, "--max-stages", 1)
     whole = unbroken("reference", SCHEDULED, *sets(scheduler="lambda"), "--dir", tmp_path / "reference", "--json")
     assert first | second == whole.bits()

@@ -539,7 +539,8 @@ class Coordinator:
             if timeline.barred and timeline.start.from_step == state.newest_step:
                 self.out.emit(events.Warned(self.out.wall, timeline.describe()))
         for revision in state.revisions[-1:]:
-            if revision.parts and state.highest_save <= revision.step:
+            is_news = state.newest_step <= revision.step and m.timeline_of(revision.before) == state.timeline
+            if revision.parts and is_news:
                 self.out.emit(events.Warned(self.out.wall, revision.warning()))
 
     def learn_keep_every(self, keep_every: m.KeepEvery) -> None:

@@ -99,7 +99,9 @@ class Shared:
 
     def contents(self, others: Sequence[Any]) -> dict[tuple[int, object], Any]:
         """By container and key: what these objects and some `others` hold."""
-        found = {(id(owner), name): get(owner, name) for get, owner, name in self._variables}
+        found: dict[tuple[int, object], Any] = {
+            (id(owner), name): get(owner, name) for get, owner, name in self._variables
+        }
         for container in containers_in((*self.objects, *others)):
             keys = container if isinstance(container, dict) else range(len(container))
             found.update(zip(zip(repeat(id(container)), keys), _items_of(container), strict=True))

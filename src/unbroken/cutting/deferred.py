@@ -23,6 +23,7 @@ from unbroken.torch_private import (
     TorchDispatchMode,
     operator_name,
     version_of,
+    without_function_modes,
     without_modes,
     wrapping_truncated_normal,
     written_arguments,
@@ -110,7 +111,10 @@ class Tape(TorchDispatchMode):
         return set(left.values())
 
     def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        kwargs = kwargs or {}
+        with without_function_modes():  # They are still on within a constructor such as `torch.FloatTensor`.
+            return self._dispatch(func, args, kwargs or {})
+
+    def _dispatch(self, func: Any, args: Any, kwargs: Any) -> Any:
         tensors = _tensors_in((args, kwargs))
         if not any(tensor.is_meta for tensor in tensors) and str(kwargs.get("device")) != "meta":
             self._on_operation()

@@ -27,13 +27,14 @@ from unbroken.cutting.shortcut import Shortcut, Shortcuts, has_log
 from unbroken.cutting.values import Values, tensors_in
 from unbroken.device.host import memory_of
 from unbroken.device.interface import default_device
+from unbroken.errors import Refused
 from unbroken.numerics.execution import CompiledCall
 from unbroken.numerics.extra_state import has_extra_state
 from unbroken.numerics.outputs import checked_outputs
 from unbroken.numerics.own_names import AROUND, OWN_NAMES, OwnNames, first_uses
 from unbroken.numerics.state import read_json, write_json
 from unbroken.step_number import times_asked
-from unbroken.torch_private import forward_hooks
+from unbroken.torch_private import forward_hooks, is_persistent
 
 
 def model_arguments(model: nn.Module, inputs: Sequence[Any]) -> tuple[Sequence[Any], dict[str, Any]]:
@@ -116,6 +117,13 @@ class Piece(nn.Module):
         within = {inner for block in outline.blocks for inner in model.get_submodule(block).modules()}
         plain = {path: one for path, one in model.named_modules() if one not in within and not list(one.parameters())}
         vars(self)[AROUND] = outer | plain
+        self._saved_around = [
+            (module, name, path)
+            for path in outline.layers[index].tensors
+            for module, name in anatomy.places[path]
+            if module in vars(self)[AROUND].values() and name not in vars(module) and is_persistent(module, name)
+        ]
+        """The places of the weights and buffers that checkpoints hold for modules which are not its children."""
         own = set(self.modules()) if index < len(outline.layers) - 1 else set()
         self._shared = {
             path: (Shared(unit, outer.values()), forward_hooks(unit))
@@ -219,7 +227,18 @@ class Piece(nn.Module):
             in_own_mode = self._in_mode(self.training, torch.is_grad_enabled())(make)
             with self._in_mode(not self.training, not self.training):
                 result = (run := replay(in_own_mode)).go_on(passed)
+        self._refuse_new_buffers()
         return result if self._index == len(self._outline.layers) - 1 else self._pack(result), run.values
+
+    def _refuse_new_buffers(self) -> None:
+        """The layer would go on with the old tensor, so the check of its state would not see the change."""
+        for module, name, path in self._saved_around:
+            now, held = getattr(module, name, None), self._anatomy.tensors[path]
+            if now is not held and not (isinstance(now, Tensor) and torch.equal(now, held)):
+                raise Refused(
+                    f"{type(self._anatomy.model).__name__} cannot be made exact: its forward pass changes {path}. "
+                    "Keep a running statistic with `unbroken.accumulate`, and register a cache with persistent=False."
+                )
 
     def _make(self, call: Call, key: str, args: Sequence[Any], kwargs: Mapping[str, Any]) -> Any:
         function: Any = call.function

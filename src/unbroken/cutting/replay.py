@@ -134,10 +134,13 @@ class Replay(Observer):
             raise self._refusal(OWN_RANDOMNESS)
         self._require(call.operands, weights)
         self._has_begun = True
-        if self._is_last:
-            return self._make_own(call, key)
         call.begin()
         result = self._make_own(call, key)
+        if self._is_last:
+            # It sends no log, and a name keeps its tensor alive. But what has no gradient is a call only by its name.
+            if self.anatomy.model.training and not (type(result) is Tensor and result.requires_grad):
+                call.entry(result, key, self.values, self.anatomy.model)
+            return result
         self._log.append(call.entry(result, key, self.values, self.anatomy.model))
         self._answered += 1
         self._keep_left(call)

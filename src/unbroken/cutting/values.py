@@ -82,6 +82,8 @@ class Values:
             return None
         if isinstance(value, torch.dtype):
             return ["dtype", str(value).removeprefix("torch.")]
+        if isinstance(value, torch.device):
+            return ["device", value.type == "cpu"]
         path = f"{kind.__module__}:{kind.__qualname__}"
         if isinstance(value, tuple | list):
             items = [self.describe(item, names, operands) for item in value]
@@ -129,6 +131,8 @@ class Values:
                 return operands[place]
             case ["dtype", name]:
                 return getattr(torch, name)
+            case ["device", is_cpu]:
+                return torch.device("cpu") if is_cpu else default_device().torch_device
             case ["dict", pairs]:
                 return {key: mimic(item) for key, item in pairs}
             case ["dataclass", pairs, path]:
