@@ -1824,6 +1824,18 @@ An independent reader, a model that wrote none of the changes, read every line t
 `test_tensors_stay_on_a_host_s_gpus…` failed once, since its last kill fell between the truncation and the writing of a worker's count of copied bytes. The job now replaces that file in one step. The test's own lines are unchanged, and no independent reader has seen this.
 
 ## A resume with another future
+## With the end of rerouting
+
+No independent reader has seen these yet. [work-stealing.md](work-stealing.md) has the change.
+
+| test | change |
+|---|---|
+| `test_rerouting_changes_no_bit`, the `rerouted` case of `test_the_giver_or_the_taker_dies_in_an_offload`, and the simulation's failpoints, required paths and planted bug for rerouting | Deleted with their mechanism. The offloading cases keep their workloads, and `restless.py` no longer has to switch rerouting off for them. |
+| The simulation's offloads | A new failpoint, `offer made`, and a new planted bug, an offer that gets no answer. The check of a helper's memory now counts all its offloads together, where it counted each peer's, and the planted bug for it alters the offer. |
+| `test_load_reports.py` | Written anew for the new messages. It keeps the case of an offer that comes too late. |
+`test_a_stop_beside_a_frozen_host_is_recorded_as_a_stop` was an expected failure. It now passes, and also demands that `unbroken stop` exits 0 and prints the last step.
+
+## Shares of the earlier state, and the audits' lost witness
 
 No independent reader has seen these yet.
 
@@ -1834,3 +1846,7 @@ No independent reader has seen these yet.
 | `test_a_vote_says_which_rates_came_before_it…`, `test_a_run_resumes_on_another_layout…` | A scheduler's table has one more step, so the first makes its table of ten from nine. The second expects the new message, which counts steps from 1. |
 | `LeavesAGlobal` in `tests/cutting/test_refusals.py` | It is still refused before step 1, now with its cause and at the block's call. |
 | The expected failure for a model's extra state | It passes, as part of `tests/cutting/test_extra_state.py`. |
+| `test_three_parties_save_the_step_before_an_update_that_hangs_on_all[no warning sign]` | It is no longer expected to fail. Its body is unchanged. |
+| `test_all_stages_copy_their_state_only_if…` is now `test_each_layer_state_is_copied_only_once_unless_a_stage_has_two_parties` | It demanded no copy with three parties. It now demands exactly one of each layer state. |
+| `test_sound_hosts_end_a_pause_after_many_ties` | It became two tests of the same seed in `test_bad_machines.py`, one for each fix. |
+| `loses_a_witness` and `lost_a_witness` of the audits | Stricter. They excuse a restore only if the layer had three or more parties and one was left. The cluster's audit also goes by the layout of that update alone. |

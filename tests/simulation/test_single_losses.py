@@ -3,15 +3,17 @@
 import pytest
 
 from tests.simulation.arithmetic import Shape
-from tests.simulation.scenario import HostKind
+from tests.simulation.scenario import HostKind, costs_of
 from tests.simulation.script import JITTERS, Script, scenario
 from tests.simulation.world import DEADLINE, Violation
 from unbroken import events
+from unbroken.checkpoint import catalog
 from unbroken.comm import messages as m
 from unbroken.comm.settings import Cadence
 from unbroken.coordinator.disputes import Referee
 from unbroken.coordinator.effects import Send
 from unbroken.plan.layout import LayoutConfig
+from unbroken.worker.attempt import Attempt
 
 _AFTER_THE_DECISION = (0.0, 0.005, 0.01, 0.02, 0.03, 0.05, 0.3, 0.9)
 """Seconds. An update takes about 0.02, and a step 1."""
@@ -90,19 +92,16 @@ def test_a_copy_with_a_flipped_bit_is_not_trained_on(seed: int) -> None:
     [((1, 1, 1), 1, False), ((6,), 2, False), ((2, 2), 1, True), ((5,), 2, True)],
     ids=str,
 )
-def test_all_stages_copy_their_state_only_if_one_has_fewer_than_three_parties(
+def test_each_layer_state_is_copied_only_once_unless_a_stage_has_two_parties(
     hosts: tuple[int, ...], stages: int, copies: bool
 ) -> None:
     script = _deciding_step_5(hosts, stages, 0)
-    assert {worker.trainer.earlier_state.copy is not None for worker in script.run.workers.values()} == {copies}
+    held = [worker.trainer.earlier_state.copy for worker in script.run.workers.values()]
+    assert {copy.places.keys() == copy.state.digests.keys() for copy in held} == {copies}
+    assert copies or sorted(name for copy in held for name in copy.places) == sorted(script.run.profile.layer_states())
 
 
-_OPEN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/first-stall-of-all-holders-saves-nothing.md"
-)
-
-
-@pytest.mark.parametrize("reason", ["the job's code", "a slow update", pytest.param("no warning sign", marks=_OPEN)])
+@pytest.mark.parametrize("reason", ["the job's code", "a slow update", "no warning sign"])
 def test_three_parties_save_the_step_before_an_update_that_hangs_on_all(
     reason: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -120,6 +119,32 @@ def test_three_parties_save_the_step_before_an_update_that_hangs_on_all(
     script.until_event(events.Saved, step=4)
 
 
+@pytest.mark.parametrize("coordinator", ["lives", "dies"])
+@pytest.mark.parametrize(
+    ("hosts", "stages", "spared"), [(3, 1, 1), (6, 2, 0), (6, 2, 1), (6, 2, 4), (20, 1, 0), (20, 1, 1)], ids=str
+)
+@pytest.mark.parametrize("in_files", [False, True], ids=["in memory", "in files"])
+def test_the_shares_make_up_the_step_before_an_update_that_stalls_on_most_holders(
+    hosts: int, stages: int, spared: int, coordinator: str, in_files: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    if in_files:
+        monkeypatch.setattr("unbroken.worker.earlier_state._SMALL_BYTES", 0)
+        monkeypatch.setattr("unbroken.worker.earlier_state._PIECE_BYTES", 8)
+    script = _deciding_step_5((0, *[1] * hosts), stages, 0)
+    script.declare("leave", "partition")
+    workers = [worker for group in script.dp_groups() for worker in group]
+    for worker in workers[spared:]:
+        worker.trainer.after_update = lambda: script.run.world.sleep(3600)
+    script.until(lambda: all(worker._access.is_updating for worker in workers[spared:]))
+    if coordinator == "dies":
+        script.cut(["etcd"], [host.name for host in script.run.hosts])
+        script.leader.kill()
+    for worker in workers:
+        worker.leave()
+    script.wait(2 * DEADLINE)
+    assert catalog.saved_steps(script.run.storage.files) == [4]
+
+
 @pytest.mark.parametrize("seed", JITTERS)
 def test_a_rack_with_two_of_three_holders_is_lost_in_an_update(seed: int) -> None:
     pool = tuple(HostKind(1 << 30, rack=rack) for rack in "baa")
@@ -127,3 +152,25 @@ def test_a_rack_with_two_of_three_holders_is_lost_in_an_update(seed: int) -> Non
     _lose(script, 2, "kill")
     script.finish()
     assert script.undone() == [5] and not script.events(events.Restored)
+
+
+@pytest.mark.parametrize("victim", [1, 6])
+def test_workers_with_no_room_for_the_totals_repair_a_step_until_their_all_reduce_begins(victim: int) -> None:
+    shape, repairs = Shape(4, True, 12), 0
+    memory = int(costs_of(shape).worker_memory([(0, 2, 4)])) + (1 << 19)
+    for seed, seconds in enumerate((0.3, 0.6, 0.8, 0.9, 1.0, 1.1, 1.2, 1.3)):
+        script = Script(scenario((0, *[1] * 6), shape, LayoutConfig(2, 2, "1f1b"), steps=7, memory=memory), seed)
+        script.until_event(events.Stepped, step=4)
+        assert not all(worker.trainer.stage._keeps_sums for worker in script.run.workers.values())
+        script.declare("kill_host")
+        script.wait(seconds)
+        _lose(script, victim, "kill")
+        script.finish()
+        repairs += bool(script.world.paths["repair with no room for the totals"])
+    assert repairs >= 3
+
+
+def test_the_checks_notice_a_repair_from_overwritten_sums(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(Attempt, "has_lost_sums", property(lambda _: False, lambda *_: None), raising=False)
+    with pytest.raises(Violation):
+        test_workers_with_no_room_for_the_totals_repair_a_step_until_their_all_reduce_begins(1)
