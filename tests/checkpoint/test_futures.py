@@ -185,6 +185,7 @@ def test_all_three_change_at_once_and_the_tools_follow(tmp_path: Path) -> None:
     ours, theirs = ([(e["step"], e["name"], e["loss"]) for e in one.all("evaluated")] for one in (resumed, whole))
     assert ours == theirs[-8:]
     assert_like_the_reference(tmp_path / "run", tmp_path / "whole")
+    assert warnings_of(unbroken("history", tmp_path / "run")) == warnings_of(resumed)
     unbroken("replay", tmp_path / "run", "--step", 10, "--from-save", 4)
     train(tmp_path, changed, "--init-from", f"{tmp_path / 'run'}@12", name="fork", steps=14)
     assert_like_the_reference(tmp_path / "fork", tmp_path / "whole")

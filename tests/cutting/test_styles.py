@@ -51,6 +51,8 @@ def plain_loop(job: Job, model: nn.Module) -> list[tuple[float, float]]:
             with unbroken.at_step(step + 1):
                 if isinstance(batch, dict):
                     target, output = batch.pop("labels"), model(**batch)
+                elif isinstance(batch[0], dict):
+                    target, output = batch[1], model(**batch[0])
                 else:
                     target, output = batch[1], model(*batch[0]) if isinstance(batch[0], list) else model(batch[0])
                 loss, items = job.loss(output, target)

@@ -92,6 +92,7 @@ def run_agent(
         with membership.beacon.signalling():
             start = host.retry_with_one_reading(partial(_take_up_the_run, host, membership, announcer))
             _warn_of_risks(host)
+            resuming.tell_of_a_new_future(host, membership.state)
         return _supervise(host, _assemble(host, memory, membership, preflight, job.checker, start, signals))
 
 

@@ -135,7 +135,7 @@ def reference(
         stack.push(save_last_good_step)
         report(events.Started(time.time(), None, run.first_step, None, job.steps))
         if revise and revise.parts:
-            report(events.Warned(time.time(), revise.warning()))
+            warn(revise.warning())
         began = flushed = time.time()
         warned = False
         model = empty_model(job)

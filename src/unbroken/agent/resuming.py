@@ -18,7 +18,7 @@ from unbroken.checkpoint.records.logs import coordinators, highest_term, read_re
 from unbroken.checkpoint.records.run import last_step, read_run, read_status
 from unbroken.checkpoint.records.texts import current_future
 from unbroken.checkpoint.store import Store
-from unbroken.comm.messages import first_generation, first_term, term_of
+from unbroken.comm.messages import first_generation, first_term, term_of, timeline_of
 from unbroken.errors import Refused
 from unbroken.numerics.data_order import DataOrder, first_step_of_another_size
 from unbroken.numerics.future import replaced_parts
@@ -128,6 +128,13 @@ def revision(store: Store, state: LedgerState, preflight: PreflightResult) -> Re
         return None
     before = first_generation(_highest_term(store, state.timeline) + 1, 0)
     return Revise(now, tuple(parts), last_step(store, run)[0], before)
+
+
+def tell_of_a_new_future(host: Host, state: LedgerState) -> None:
+    """Each host does, until the run has saved a step with it."""
+    for revise in state.revisions[-1:]:
+        if revise.parts and state.newest_step <= revise.step and timeline_of(revise.before) == state.timeline:
+            host.feed.warn(revise.warning())
 
 
 def _highest_term(store: Store, timeline: int) -> int:

@@ -550,10 +550,6 @@ class Coordinator:
         for timeline in state.timelines[-1:]:
             if timeline.barred and timeline.start.from_step == state.newest_step:
                 self.out.emit(events.Warned(self.out.wall, timeline.describe()))
-        for revision in state.revisions[-1:]:
-            is_news = state.newest_step <= revision.step and m.timeline_of(revision.before) == state.timeline
-            if revision.parts and is_news:
-                self.out.emit(events.Warned(self.out.wall, revision.warning()))
 
     def learn_keep_every(self, keep_every: m.KeepEvery) -> None:
         if keep_every > self.log.keep_every:

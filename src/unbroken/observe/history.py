@@ -11,13 +11,13 @@ import msgspec
 from unbroken.checkpoint import ledger
 from unbroken.checkpoint.catalog import newest_step
 from unbroken.checkpoint.ledger.changes import Save
-from unbroken.checkpoint.records.logs import changed_results, read_terms
+from unbroken.checkpoint.records.logs import changed_results, count_terms, read_terms
 from unbroken.checkpoint.records.results import without_metrics
 from unbroken.checkpoint.records.run import RunRecord, read_run
 from unbroken.checkpoint.records.texts import has_changed_metrics
 from unbroken.checkpoint.store import Store, StoreError, open_store
 from unbroken.errors import Damaged, Refused
-from unbroken.events import Event, Evicted, Forked, Saved, SeenEvictions, Stepped, is_overtaken, is_repeated
+from unbroken.events import Event, Evicted, Forked, Saved, SeenEvictions, Stepped, Warned, is_overtaken, is_repeated
 from unbroken.numerics.job_file import JobFile
 from unbroken.observe.history_checks import first_reports, gaps
 
@@ -96,6 +96,9 @@ def history(directory: str, examples: bool) -> Iterator[Event]:
     state = ledger.read(store)  # Before the history, which a live run completes before it saves.
     terms = terms_with_examples(store, run) if examples else read_terms(store)
     refuse_changed_results(store)
+    for revision in state.revisions:
+        if revision.parts and (term := next(filter(None, terms[count_terms(store, revision.before) :]), None)):
+            term.insert(0, Warned(term[0].time, revision.warning()))
     yield from lineage(run)
     for event in _in_order(_with_saves(list(chain.from_iterable(terms)), state.checkpoints)):
         if isinstance(event, Stepped):
