@@ -1823,6 +1823,7 @@ An independent reader, a model that wrote none of the changes, read every line t
 
 `test_tensors_stay_on_a_host_s_gpus…` failed once, since its last kill fell between the truncation and the writing of a worker's count of copied bytes. The job now replaces that file in one step. The test's own lines are unchanged, and no independent reader has seen this.
 
+## A resume with another future
 ## With the end of rerouting
 
 No independent reader has seen these yet. [work-stealing.md](work-stealing.md) has the change.
@@ -1840,6 +1841,11 @@ No independent reader has seen these yet.
 
 | change | why |
 |---|---|
+| `verify` after a resume has replaced `lr_scheduler` | For the steps that both schedules have trained, it compares only the weights' hashes, and so does `replay`. Other runs are checked as before. |
+| `verify`'s evaluations | One is due before each step that the history has, where it was due before each step up to the last. A missing step is still reported. After a change of the evaluation, each period is checked by itself, and `--against` compares the last. |
+| `test_a_vote_says_which_rates_came_before_it…`, `test_a_run_resumes_on_another_layout…` | A scheduler's table has one more step, so the first makes its table of ten from nine. The second expects the new message, which counts steps from 1. |
+| `LeavesAGlobal` in `tests/cutting/test_refusals.py` | It is still refused before step 1, now with its cause and at the block's call. |
+| The expected failure for a model's extra state | It passes, as part of `tests/cutting/test_extra_state.py`. |
 | `test_three_parties_save_the_step_before_an_update_that_hangs_on_all[no warning sign]` | It is no longer expected to fail. Its body is unchanged. |
 | `test_all_stages_copy_their_state_only_if…` is now `test_each_layer_state_is_copied_only_once_unless_a_stage_has_two_parties` | It demanded no copy with three parties. It now demands exactly one of each layer state. |
 | `test_sound_hosts_end_a_pause_after_many_ties` | It became two tests of the same seed in `test_bad_machines.py`, one for each fix. |
