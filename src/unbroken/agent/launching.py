@@ -20,7 +20,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from unbroken import events
-from unbroken.agent import finding_notes, going_back, last_failure, resuming
+from unbroken.agent import finding_notes, going_back, job_checks, last_failure, resuming
 from unbroken.agent.addresses import Unreachable, describe_unreachable
 from unbroken.agent.beacon import Beacon
 from unbroken.agent.event_feed import finished_event
@@ -32,8 +32,14 @@ from unbroken.agent.room_to_launch import RoomToLaunch
 from unbroken.checkpoint import forgotten, ledger
 from unbroken.checkpoint.attempts import keep_changes, remember_keep
 from unbroken.checkpoint.ledger import FencedStore, Ledger, LedgerState
-from unbroken.checkpoint.ledger.changes import Keep, KeepEvery, Launch, SetMetrics
-from unbroken.checkpoint.records.run import agree_on_rates, read_status, record_job_file, update_run_record
+from unbroken.checkpoint.ledger.changes import Keep, KeepEvery, Launch, Revise, SetMetrics
+from unbroken.checkpoint.records.run import (
+    agree_on_future,
+    agree_on_rates,
+    read_status,
+    record_job_file,
+    update_run_record,
+)
 from unbroken.checkpoint.store import NoRoom
 from unbroken.comm.etcd import EtcdAway
 from unbroken.comm.messages import RouteTable
@@ -182,6 +188,7 @@ class Entrance:
         if outcome is Outcome.JOIN:
             self._room = None
             self._agree_on_metrics(state.launch)
+            agree_on_future(host.store, state, self._preflight.texts.future)
             agree_on_rates(host.store, self._rates, is_first=False)
             update_run_record(host.store, self._preflight)
         else:
@@ -197,14 +204,22 @@ class Entrance:
                 return None
             course = resuming.new_course(host.store, state, self._rates, self._preflight.job.order)
             self._own = replace(self._own, course=course)
+            revised = self._revisions(state)
             update_run_record(host.store, self._preflight, is_first=True)
         keep = self._unspent_keep_flags(outcome, state)
         if outcome is Outcome.JOIN:
             remember_keep(host.store, *keep)
             return self._as_guest(state)
         record_job_file(host.store, self._preflight)
-        Ledger(host.store).begin(replace(self._own, time=time.time()), state.launch, partial(keep_changes, *keep))
+        launch = replace(self._own, time=time.time())
+        Ledger(host.store).begin(launch, state.launch, lambda now: [*revised, *keep_changes(*keep, now)])
         return None
+
+    def _revisions(self, state: LedgerState) -> list[Revise]:
+        revise = resuming.revision(self._host.store, state, self._preflight)
+        if revise and "weights" in revise.parts:  # Others may have trained on while this host waited.
+            job_checks.match_data(self._host, self._preflight)
+        return [revise] if revise else []
 
     def _agree_on_metrics(self, launch: Launch | None) -> None:
         if (own := self._own.metrics) is None:
