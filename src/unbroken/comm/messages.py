@@ -440,6 +440,8 @@ class Learn(_Message, frozen=True):
     """Bytes of memory that its passes will need. It touches that much in advance, while nobody waits for it."""
     step: int = 0
     """In the first command, the run's step. The learner takes its trial schedulers that far, also in advance."""
+    layout: Layout | None = None
+    """In the first command, the layout that it is likely to join. It makes its gradient buckets for that in advance."""
 
 
 class Agreed(_Message, frozen=True):

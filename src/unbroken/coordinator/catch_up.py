@@ -13,6 +13,8 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Set
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from unbroken.comm import messages as m
 from unbroken.numerics.step_result import StepResult
 from unbroken.plan.costs import Costs
@@ -188,7 +190,9 @@ class CatchUpTracker:
             return None
         addresses = {sender: peers[sender].address for sender in sorted(set(senders.values()))}
         seq = m.SequenceNumber(generation, _FIRST_SEQ)
-        command = m.Learn(seq, layers, addresses, None, None, activations=activations, step=step)
+        command = m.Learn(
+            seq, layers, addresses, None, None, activations=activations, step=step, layout=replace(future, witnesses=())
+        )
         self.learners[worker] = _Learner(peer, senders, command, max_lag)
         return command
 
@@ -301,9 +305,9 @@ class CatchUpTracker:
             snapshot_bytes[sender] += cost.state
             update_bytes[sender] += 1 + cost.gradient
         free = {w: self._free_bytes(peers[w], layout) // (1 + busy[w]) - size for w, size in snapshot_bytes.items()}
-        # The updates that the learner has yet to apply wait in its own memory.
+        # The updates that the learner has yet to apply wait in its own memory, beside its totals of the same size.
         own = learner.memory - int(self._costs.worker_memory((i, i + 1, 0) for i in layers)) - snapshot_bytes.total()
-        return senders, min(_MAX_LAG, own // update_bytes.total(), *(free[w] // update_bytes[w] for w in free))
+        return senders, min(_MAX_LAG, own // update_bytes.total() - 1, *(free[w] // update_bytes[w] for w in free))
 
     def _free_bytes(self, sender: m.Peer, layout: Layout) -> int:
         stage = layout.stage_of(sender.id)

@@ -12,6 +12,7 @@ from collections.abc import Sequence
 import torch
 
 from unbroken.comm import messages as m
+from unbroken.comm.settings import Settings
 from unbroken.comm.transport import Message, Transport
 from unbroken.errors import UnbrokenError
 from unbroken.numerics import own_rates
@@ -19,8 +20,10 @@ from unbroken.numerics.layer_state import ties_as_built
 from unbroken.numerics.miniatures import trial_settings, trial_steps_due
 from unbroken.numerics.step import Step
 from unbroken.numerics.step_result import StepResult
+from unbroken.plan.costs import Costs
 from unbroken.worker import snapshots
 from unbroken.worker.attempt import copies_to_send
+from unbroken.worker.pipeline import bucket_specs, gradient_groups
 from unbroken.worker.replica import Replica
 from unbroken.worker.updates import decode_update, encode_update
 
@@ -71,18 +74,20 @@ class StateTransfer:
 
     def _receive_updates(self, names: Sequence[str], result: StepResult) -> Step:
         """Rebuilds a step from its updates, ready to be applied."""
-        buckets, device = [self._replica.new_bucket([name]) for name in names], self._model.device.torch_device
-        step = self._replica.numerics.step(self._model, buckets, result.step)
-        for name, bucket in zip(names, buckets, strict=True):
-            decode_update(self._transport.take(self._generation, ("update", result.step, name), device), bucket.views)
+        step = self._replica.numerics.step(self._model, self._replica.buckets_with(names), result.step)
+        device = self._model.device.torch_device
+        for name in names:
+            update = self._transport.take(self._generation, ("update", result.step, name), device)
+            decode_update(update, step.views_of(name))
         return step
 
 
-def become_learner(command: m.Learn, replica: Replica, transport: Transport) -> None:
+def become_learner(command: m.Learn, replica: Replica, transport: Transport, settings: Settings) -> None:
     """Obeys a learner's first command: builds the layers that it is to hold, and warms up its memory."""
     model = replica.model
     replica.attempt, replica.state_hashes = None, m.StateHashes()
-    model.keep(replica.profile.layer_states(command.layers))  # Their state is outdated, but they need no rebuilding.
+    replica.keep((), replica.profile.layer_states(command.layers))  # They are outdated, but need no rebuilding.
+    replica.fit_buckets(0)
     if any(state.has_own_optimizer for state in model.layer_states.values()):
         model.keep(())  # A snapshot lacks what no update has changed, but a discarded one may have changed it.
     for index in command.layers:
@@ -100,6 +105,13 @@ def become_learner(command: m.Learn, replica: Replica, transport: Transport) -> 
             if own_rates.running_hash(model, schedule, step) is None:
                 break
     # On a virtual machine the first use of a page is so slow that the learner's first step would hold up everyone.
+    if layout := command.layout:
+        me, costs = transport.me, Costs(replica.profile)
+        budget = costs.memory_budget(layout, layout.stage_of(me), settings.memory, settings.repair)
+        specs = bucket_specs(gradient_groups(replica.profile, layout, me), me, budget.keeps_sums)
+        for bucket in replica.hold_buckets(specs):
+            bucket.elements.zero_()
+            bucket.totals.zero_()
     blocks = []
     for _ in range(command.activations // _BLOCK_BYTES):
         transport.check(command.seq.generation)

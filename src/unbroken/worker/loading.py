@@ -89,8 +89,12 @@ class LayoutLoader:
         began = time.time()
         try:
             self._send_updates()
+            if self._is_tight or not self.layers:
+                replica.fit_buckets(0)
             if missing:
-                replica.update_log.fit(self._memory - self._costs.loading_memory(held, missing))
+                spare = self._memory - self._costs.loading_memory(held, missing)
+                replica.update_log.fit(spare)
+                replica.fit_buckets(spare - replica.update_log.size)
                 writer.make_room()
                 self._load(missing, reader)
             self._hand_over.serve_until(lambda: not self._hand_over.owed)

@@ -224,6 +224,7 @@ class Trainer:
         if not self.earlier_state.precedes(self.replica.state_hashes):
             return
         self._forget_the_last_update()
+        self.replica.fit_buckets(0)
         try:
             self.earlier_state.load_into(self.replica)
         except Unreadable:
@@ -359,7 +360,7 @@ class Trainer:
             self._prepared = None
             self.spot_checks.settle_updates(kept=False)
             self.earlier_state.release_memory()
-            become_learner(command, self.replica, self.transport)
+            become_learner(command, self.replica, self.transport, self.settings)
         else:
             advance_learner(command, self.replica, self.transport)
 
