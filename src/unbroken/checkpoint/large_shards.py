@@ -1,9 +1,14 @@
-"""Shards that hold one large tensor. The safetensors library would copy it whole, and hold the GIL for seconds."""
+"""A shard's header, and shards that hold one large tensor.
+
+The safetensors library would copy each tensor once more, and hold the GIL meanwhile: for seconds, if it is large.
+"""
 
 import json
 import math
+from typing import NamedTuple, TypeGuard
 
 import msgspec
+import numpy
 import torch
 from torch import Tensor
 
@@ -40,33 +45,59 @@ def tensor_shape(dtype: torch.dtype, shape: list[int]) -> list[int]:
     return [*shape[:-1], *(size // 2 for size in shape[-1:])] if dtype == torch.float4_e2m1fn_x2 else shape
 
 
-def read(store: Store, shard: Shard, name: str, constant: Tensor | None) -> Tensor:
-    """Returns `constant` with the saved value if it has the saved form, and otherwise a new tensor."""
-    body, dtype, shape = _read_header(store, shard, name)
-    if constant is not None and constant.is_contiguous() and (constant.dtype, [*constant.shape]) == (dtype, shape):
+class Place(NamedTuple):
+    """A tensor in a shard."""
+
+    dtype: torch.dtype
+    shape: list[int]
+    span: range
+    """Its bytes in the file."""
+
+    def fits(self, tensor: Tensor | None) -> TypeGuard[Tensor]:
+        return tensor is not None and (tensor.dtype, [*tensor.shape]) == (self.dtype, self.shape)
+
+    def target(self, variable: Tensor | None) -> Tensor:
+        """Contiguous memory of the host for its bytes: the `variable`, if that will do."""
+        if self.fits(variable) and variable.is_cpu and variable.is_contiguous():
+            return variable
+        return torch.empty(self.shape, dtype=self.dtype, device="cpu")
+
+
+def read_header(shard: Shard, start: bytes) -> dict[str, Place]:
+    """`start` is the beginning of the file. The tensors must fill the rest of that, one after the other."""
+    body = end = 8 + int.from_bytes(start[:8], "little")
+    places = {}
+    try:
+        entries = msgspec.convert(json.loads(start[8:body]), dict[str, _Entry])
+        for name, entry in sorted(entries.items(), key=lambda item: item[1].data_offsets):
+            dtype = DTYPES[entry.dtype]
+            shape = tensor_shape(dtype, entry.shape)
+            torch.empty(shape, dtype=dtype, device="meta")  # Raises if no tensor can have this shape.
+            span = range(end, end + math.prod(shape) * dtype.itemsize)
+            if entry.data_offsets != (span.start - body, span.stop - body):
+                raise damaged(shard.path, "is not as long as its tensors")
+            places[name], end = Place(dtype, shape, span), span.stop
+    except (KeyError, TypeError, ValueError, RuntimeError, msgspec.ValidationError):
+        raise damaged(shard.path, "is not a safetensors file") from None
+    if end != shard.size:
+        raise damaged(shard.path, "is not as long as its tensors")
+    return places
+
+
+def read(store: Store, shard: Shard, name: str, constant: Tensor | None, variable: Tensor | None = None) -> Tensor:
+    """As `read_tensors` does."""
+    if (header := store.get_part(shard.path, shard.size, 0, 1 << 16)) is None:
+        raise damaged(shard.path, "is missing")
+    if (places := read_header(shard, header)).keys() != {name}:
+        raise damaged(shard.path, "is not a safetensors file with the tensor that the manifest lists")
+    place, body = places[name], places[name].span.start
+    if place.fits(constant) and constant.is_contiguous():
         _correct(store, shard, body, bytes_of(constant))
         return constant
-    tensor = torch.empty(shape, dtype=dtype, device="cpu")
-    memory = memoryview(memory_of(tensor))
+    memory = memory_of(tensor := place.target(variable))
     for start, data in read_pieces(store, shard, body):
-        memory[start - body : start - body + len(data)] = data
+        numpy.copyto(memory[start - body : start - body + len(data)], numpy.frombuffer(data, numpy.uint8))
     return tensor
-
-
-def _read_header(store: Store, shard: Shard, name: str) -> tuple[int, torch.dtype, list[int]]:
-    """Where the tensor begins in the file, its type and its shape."""
-    if (start := store.get_part(shard.path, shard.size, 0, 1 << 16)) is None:
-        raise damaged(shard.path, "is missing")
-    body = 8 + int.from_bytes(start[:8], "little")
-    try:
-        entry = msgspec.convert(json.loads(start[8:body])[name], _Entry)
-        dtype = DTYPES[entry.dtype]
-    except (KeyError, TypeError, ValueError, RecursionError, msgspec.ValidationError):
-        raise damaged(shard.path, "is not a safetensors file with the tensor that the manifest lists") from None
-    shape, size = tensor_shape(dtype, entry.shape), shard.size - body
-    if min(shape, default=0) < 1 or math.prod(shape) * dtype.itemsize != size or entry.data_offsets != (0, size):
-        raise damaged(shard.path, "is not as long as its tensor")
-    return body, dtype, shape
 
 
 def _correct(store: Store, shard: Shard, body: int, target: Tensor) -> None:

@@ -1,71 +1,74 @@
-"""Asks for the next parts of a checkpoint before they are needed. One request at a time would use little of a link."""
+"""Reads a checkpoint's layer states on several threads, each into its place, while the worker builds the next layers.
 
-import threading
-from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import Future
-from functools import partial
-from itertools import chain, islice
-from typing import Any
+One request at a time would use little of a link, and one thread takes several times as long as a copy.
+"""
 
-from unbroken.checkpoint.shards import is_read_in_pieces
+from collections.abc import Callable, Collection
+from concurrent.futures import CancelledError, Future, ThreadPoolExecutor, wait
+from contextlib import closing
+from typing import cast
+
+from unbroken.checkpoint.manifest import Manifest
+from unbroken.checkpoint.shards import read_tensors, shards_by_layer_state
 from unbroken.checkpoint.store import Store
-from unbroken.checkpoint.store.base import PIECE_BYTES
-from unbroken.checkpoint.store.timeouts import ReadThreads
+from unbroken.checkpoint.store.timeouts import CancellableStore
 from unbroken.comm.messages import Shard
+from unbroken.numerics.state import State
 
-AHEAD = 3
-"""Requests. With the present one, their answers fit the memory that the planner sets aside for buffers."""
-_WORTH_IT = 1 << 20
+THREADS = 4
+"""Their shards fit the memory that the planner sets aside for buffers."""
+_WORTH_A_THREAD = 1 << 20
 """Bytes of a shard."""
-_Request = tuple[str, int] | tuple[str, int, int, int]
-"""The arguments of `get`, or those of `get_part`."""
+_POLL_SECONDS = 0.02
+Check = Callable[[], None]
+"""It is called during a wait, and ends that by raising."""
 
 
 class ReadAhead:
-    """Wraps a store. An early answer serves only once, so the repeat of a late request goes to the store."""
+    def __init__(
+        self, store: Store, manifest: Manifest, names: Collection[str], open_store: Callable[[Check], CancellableStore]
+    ) -> None:
+        """The calling thread reads small shards itself, from `store`. Each other read opens a store of its own."""
+        self._store, self._open_store, self._shards = store, open_store, shards_by_layer_state(manifest, names)
+        self._pool, self._is_closed = ThreadPoolExecutor(THREADS, "restore"), False
+        self._reads: dict[str, Future[State]] = {}
+        """By path. A shard may hold tensors of several layer states, and each takes out its own."""
+        self._constants: State = {}
+        self._variables: State = {}
 
-    def __init__(self, store: Store, threads: ReadThreads) -> None:
-        self._store, self._threads, self._lock = store, threads, threading.Lock()
-        self._upcoming: list[Shard] = []
-        self._begun: dict[_Request, Future[bytes | None]] = {}
+    def begin(self, name: str, constants: State, variables: State) -> None:
+        """The other arguments are as for `read_tensors`. They may be written to until `take` or `close` returns."""
+        self._constants |= {key: tensor for key, tensor in constants.items() if tensor.is_cpu}
+        self._variables |= variables
+        for shard in self._shards[name]:
+            if shard.path not in self._reads and shard.size >= _WORTH_A_THREAD:
+                self._reads[shard.path] = self._pool.submit(self._read, shard)
 
-    def __getattr__(self, name: str) -> Any:
-        return getattr(self._store, name)
+    def take(self, name: str, check: Check) -> State:
+        """Waits for a layer state that was begun."""
+        state: State = {}
+        for shard in self._shards[name]:
+            if shard.path not in self._reads:
+                self._reads[shard.path] = Future()
+                self._reads[shard.path].set_result(read_tensors(self._store, shard, self._constants, self._variables))
+            while not wait([read := self._reads[shard.path]], _POLL_SECONDS).done:
+                check()
+            state |= {key: read.result().pop(key) for key in shard.tensors[name]}
+        for key in state:  # The load may replace these tensors, which then must not stay in memory.
+            self._constants.pop(key, None)
+            self._variables.pop(key, None)
+        return state
 
-    def expect(self, shards: Sequence[Shard]) -> None:
-        """They will be read in this order."""
-        with self._lock:
-            self._upcoming, self._begun = [shard for shard in shards if shard.size >= _WORTH_IT], {}
+    def close(self) -> None:
+        """A request that hangs is left behind, but it writes to no tensor."""
+        self._is_closed = True
+        self._pool.shutdown(cancel_futures=True)
+        self._reads.clear()
 
-    def get(self, path: str, limit: int | None = None) -> bytes | None:
-        return self._answer((path, limit or 0), partial(self._store.get, path, limit), iter(()))
+    def _read(self, shard: Shard) -> State:
+        with closing(self._open_store(self._raise_if_closed)) as store:
+            return read_tensors(cast(Store, store), shard, self._constants, self._variables)
 
-    def get_part(self, path: str, size: int, start: int, stop: int) -> bytes | None:
-        starts = range(stop, size, PIECE_BYTES) if stop - start == PIECE_BYTES else ()
-        rest = ((path, size, first, min(first + PIECE_BYTES, size)) for first in starts)
-        return self._answer((path, size, start, stop), partial(self._store.get_part, path, size, start, stop), rest)
-
-    def _answer(self, request: _Request, ask: Callable[[], bytes | None], rest: Iterator[_Request]) -> bytes | None:
-        """`rest` has the further pieces of the same file."""
-        with self._lock:
-            early = self._begun.pop(request, None)
-            place = next((place for place, shard in enumerate(self._upcoming) if shard.path == request[0]), None)
-            if place is not None:
-                done, self._upcoming = {shard.path for shard in self._upcoming[:place]}, self._upcoming[place:]
-                self._begun = {other: answer for other, answer in self._begun.items() if other[0] not in done}
-                self._begin(chain(rest, self._whole_shards_after(request)))
-        return early.result() if early else ask()
-
-    def _whole_shards_after(self, request: _Request) -> Iterator[_Request]:
-        """Where a large shard's pieces begin is known only from its header. So nothing beyond that is asked for."""
-        is_header = len(request) == 4 and request[2] == 0
-        for shard in () if is_header else islice(self._upcoming, 1, None):
-            if is_read_in_pieces(shard):
-                return
-            yield shard.path, shard.size
-
-    def _begin(self, requests: Iterator[_Request]) -> None:
-        for request in islice(requests, AHEAD):
-            ask = partial(self._store.get, *request) if len(request) == 2 else partial(self._store.get_part, *request)
-            if request not in self._begun and len(self._begun) < AHEAD and (answer := self._threads.start(ask)):
-                self._begun[request] = answer
+    def _raise_if_closed(self) -> None:
+        if self._is_closed:
+            raise CancelledError

@@ -1,14 +1,13 @@
 """Carries out the state transfers of a new layout: a worker sends, drops, builds and fetches layer states."""
 
 import time
-from collections.abc import Callable, Generator, Mapping
-from contextlib import closing
-from functools import cached_property
-from typing import cast
+from collections import deque
+from collections.abc import Callable, Collection, Iterator
+from contextlib import closing, contextmanager
+from functools import cached_property, partial
 
 from unbroken.checkpoint.catalog import read_manifest, saved_steps
 from unbroken.checkpoint.read_ahead import ReadAhead
-from unbroken.checkpoint.shards import read_layer_states, reading_order
 from unbroken.checkpoint.store import Store, StoreError
 from unbroken.checkpoint.store.timeouts import CancellableStore, ReadThreads
 from unbroken.checkpoint.writer import Writer
@@ -17,7 +16,7 @@ from unbroken.comm.system import REAL_SYSTEM, System
 from unbroken.comm.transport import Transport
 from unbroken.errors import Damaged
 from unbroken.numerics.layer_state import ties_as_built
-from unbroken.numerics.state import OwnedState, State
+from unbroken.numerics.state import OwnedState
 from unbroken.plan.costs import Costs
 from unbroken.worker.catch_up import StateTransfer
 from unbroken.worker.hand_over import HandOver
@@ -26,6 +25,8 @@ from unbroken.worker.trace import Trace
 
 _MIN_READ_TIMEOUT = 10.0
 """Seconds that the store may be silent. A restore overloads the store, and retrying a read would add to the load."""
+_READ_AHEAD_BYTES = 64 << 20
+"""More than two layer states are read at a time only if they take less. Some may be in memory twice until loaded."""
 _RETRY_SECONDS = 0.2
 """The pause after a failed read. Without it, an unmounted store would make the run retry in a tight loop."""
 
@@ -36,15 +37,14 @@ class CheckpointReader:
     def __init__(self, store: Store, deadline: float, system: System = REAL_SYSTEM) -> None:
         self._store, self._readers, self._timeout = store, ReadThreads(system), max(2 * deadline, _MIN_READ_TIMEOUT)
 
-    def read(
-        self, step: int, constants: Mapping[str, State], check: Callable[[], None]
-    ) -> Generator[tuple[str, State], None, None]:
-        """Like `read_layer_states`. `check` is called while it waits, and cancels the read by raising."""
-        ahead = ReadAhead(self._store, self._readers)
-        with closing(CancellableStore(cast(Store, ahead), self._readers, self._timeout, check)) as store:
+    @contextmanager
+    def reading(self, step: int, names: Collection[str], check: Callable[[], None]) -> Iterator[ReadAhead]:
+        """`check` is called during each wait, and cancels the read by raising."""
+        open_store = partial(CancellableStore, self._store, self._readers, self._timeout)
+        with closing(open_store(check)) as store:
             try:
-                ahead.expect(reading_order(manifest := read_manifest(store, step), constants.keys()))
-                yield from read_layer_states(store, manifest, constants.keys(), constants)
+                with closing(ReadAhead(store, read_manifest(store, step), names, open_store)) as ahead:
+                    yield ahead
             except StoreError:
                 self._readers.system.sleep(_RETRY_SECONDS)
                 raise
@@ -52,8 +52,6 @@ class CheckpointReader:
                 if max(saved_steps(store), default=0) > step:
                     raise StoreError(f"The checkpoint of step {step} was replaced while it was read.") from None
                 raise
-            finally:
-                ahead.expect(())  # Frees the answers, even if a request that hangs keeps the store.
 
 
 class LayoutLoader:
@@ -148,21 +146,27 @@ class LayoutLoader:
             self._prepare(transfer.layer_state)
             self._hand_over.fetch(transfer.layer_state, transfer.sender, self._agreed)
         if rest and self._agreed.digests:
-            for name in rest:
-                self._prepare(name)
             self._read(rest, reader)
 
     def _read(self, names: list[str], reader: CheckpointReader) -> None:
         """Peer replicas may be waiting for these layer states, and are served meanwhile."""
-        layer_states = self._replica.model.layer_states
-        constants = {name: layer_states[name].constants() for name in names}
-        with closing(reader.read(self._agreed.step, constants, self._hand_over.serve)) as states:
-            for name, state in states:
-                self._hand_over.serve()
-                layer_states[name].load(OwnedState(state))
-                state.clear()  # Frees the tensors before the next ones are read.
-                self._replica.accept(name, self._agreed)
-                self._replica.model.device.release_memory(self._replica.profile.state_bytes([name]))
+        size, begun = self._replica.profile.state_bytes, deque[str]()
+        with reader.reading(self._agreed.step, names, self._hand_over.serve) as ahead:
+            for name in names:
+                self._prepare(name)
+                while len(begun) > 1 and size([*begun, name]) > _READ_AHEAD_BYTES:
+                    self._take(begun.popleft(), ahead)
+                layer_state = self._replica.model.layer_states[name]
+                ahead.begin(name, layer_state.constants(), layer_state.variables())
+                begun.append(name)
+            for name in begun:
+                self._take(name, ahead)
+
+    def _take(self, name: str, ahead: ReadAhead) -> None:
+        state = OwnedState(ahead.take(name, self._hand_over.serve))
+        self._hand_over.serve()
+        self._replica.model.layer_states[name].load(state)
+        self._replica.accept(name, self._agreed)
 
     def _prepare(self, name: str) -> None:
         """Waits until there is room for a layer state, and builds the layer that it belongs to."""
