@@ -121,10 +121,30 @@ def test_the_loss_follows_the_load_of_its_own_batch(trainer: Trainer) -> None:
     assert [call for call in calls if call in ("collate", "the loss")] == ["collate", "the loss"] * 4
 
 
+@pytest.mark.parametrize("reason", ["other layers", "no room"])
+def test_a_load_frees_the_accumulators_that_it_cannot_keep(trainer: Trainer, reason: str) -> None:
+    decide(trainer, 1)
+    sums = weakref.ref(trainer.replica.attempt.step.buckets[0].elements)
+    gc.disable()
+    try:
+        quiesce(trainer, 2)
+        trainer.replica.attempt = trainer._prepared = None
+        trainer.replica.fit_buckets(1 << 30)
+        assert sums() is not None
+        if reason == "no room":
+            trainer.replica.fit_buckets(0)
+        else:
+            trainer.replica.keep(["0"])
+        assert sums() is None
+    finally:
+        gc.enable()
+
+
 def test_a_new_layout_frees_a_step_that_was_voted_on_and_never_decided(trainer: Trainer) -> None:
     decide(trainer, 1)
     assert trainer.replica.attempt and trainer.stage
-    held = weakref.ref(trainer.replica.attempt.step.buckets[0].elements), weakref.ref(trainer.stage)
+    held = weakref.ref(trainer.replica.attempt.step), weakref.ref(trainer.stage)
+    sums = weakref.ref(trainer.replica.attempt.step.buckets[0].elements)
     gc.disable()  # The accumulators are as large as the model, so they cannot wait for the collector.
     try:
         quiesce(trainer, 2)
@@ -133,6 +153,7 @@ def test_a_new_layout_frees_a_step_that_was_voted_on_and_never_decided(trainer: 
     finally:
         gc.enable()
     decision = decide(trainer, 2)
+    assert trainer.replica.attempt.step.buckets[0].elements is sums()  # So there is no second set.
     assert trainer.perform(Apply(decision.voted_seq, decision)).state_hashes == after_one_step()
 
 
