@@ -26,7 +26,7 @@ class Heartbeats(msgspec.Struct, frozen=True):
 Incoming = m.Report | Heartbeats | m.Disconnect | m.HostHeartbeat | m.StoreReply | m.ProofRequest
 
 _AWAITED = m.Quiesce, m.Assign, m.Work
-_BATCHED_PER_MESSAGE = 8
+_HEARTBEATS_PER_MESSAGE = 8
 _DELAYED = 0.1
 """A multiple of --deadline. A relay's batch that is this old was held up by a network fault."""
 _FIRST_BATCHES = 0.2
@@ -58,7 +58,7 @@ class Connections:
             (route, data), most = received[0], most - 1
             message = self._codec.decode(data)
             if isinstance(message, UpstreamBatch):
-                most -= (len(message.messages) + len(message.heartbeats)) // _BATCHED_PER_MESSAGE
+                most -= len(message.messages) + len(message.heartbeats) // _HEARTBEATS_PER_MESSAGE
                 yield from self._unpack(route, message)
             elif incoming := self._expand(route, message):
                 yield route, incoming

@@ -61,11 +61,13 @@ class Dispatcher:
         self._backlog.note(now, self._connections.has_backlog)
         if excused := self._backlog.excused_seconds(now):
             self._membership.resumed_at = self._membership.now
-        if frozen > _LONG_TURN * deadline or not self._backlog.is_being_read(now):
-            coordinator.check_timeouts(unread=max(frozen, excused))
+        is_reading = self._backlog.is_being_read(now)
+        unread = excused + is_reading * self._backlog.seconds(now)
+        if frozen > _LONG_TURN * deadline or not is_reading:
+            coordinator.check_timeouts(max(frozen, unread))
         else:
             coordinator.check_stop()
-            self._membership.withdraw_charges(unread=excused + self._backlog.seconds(now))
+            self._membership.withdraw_charges(unread)
 
     def take_messages(self, now: float, most: int = _MESSAGES_PER_TURN) -> int:
         """Handles up to `most` waiting messages, and returns their number."""
@@ -101,7 +103,7 @@ class Dispatcher:
             self._connections.send(route, self._ping())
         self.subscribers.forget((), self._membership.now)
         if not self._coordinator.ended:
-            self.subscribers.review_relays(self._membership.now)
+            self._review_relays()
         self._coordinator.expect(self.subscribers.workers)
 
     def hosts_are_starting(self, hosts: int, settled: int) -> None:
@@ -114,7 +116,7 @@ class Dispatcher:
         if size > FEW_HOSTS:  # The lease, heartbeats and events then follow the rules for a large run at once.
             subscribers.size = max(subscribers.size, size)
             self._membership.world_size = max(self._membership.world_size, hosts)
-        subscribers.review_relays(self._membership.now)
+        self._review_relays()
 
     def take_closed(self, now: float, unsure: bool) -> int:
         """Handles closed connections. If a rival coordinator has taken those workers, returns its term, and else 0.
@@ -153,16 +155,20 @@ class Dispatcher:
         self._ping_the_late(now)
         self._replace_lost_relays()
         if self.relays.is_growing(self._membership.now) and not self._coordinator.ended:
-            self.subscribers.review_relays(self._membership.now)
+            self._review_relays()
         self.tell_hosts(now, at_once)
         self._connections.flush(timings.hold(self._coordinator.config.deadline, self._membership.world_size), now)
+
+    def _review_relays(self) -> None:
+        resumed_at = self._membership.resumed_at if self.relays.table.turns > 1 else 0.0
+        self.subscribers.review_relays(self._membership.now, resumed_at)
 
     def _replace_lost_relays(self) -> None:
         """Hosts that count on a dead relay cannot be watchers, so the next failover would find none."""
         membership = self._membership
         is_settled = self._coordinator.commit.laid_out and not (membership.awaited or membership.evictions.withheld)
         if is_settled and not self._coordinator.ended and self.relays.give_up_inherited():
-            self.subscribers.review_relays(membership.now)
+            self._review_relays()
 
     def _ping_the_late(self, now: float) -> None:
         """A worker that wakes must find a fresh stamp. With an old one, its report would not end its silence."""

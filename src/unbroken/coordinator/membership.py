@@ -49,6 +49,7 @@ _MAX_RESTARTS = 3
 _MISSED_HEARTBEATS, _MIN_PATIENCE_SECONDS = 3.5, 0.3
 _MANY_STUTTERERS, _STUTTER_MEMORY = 3, 2
 """If so many hosts are late within so many deadlines, the cluster is overloaded, and a false alarm would follow."""
+_WORKERS_PER_WEIGHT = 32
 _SPANS = 8
 _RECALLS = 3
 """So often a worker is recalled with no step in between. Then it would cost more time than its state saves."""
@@ -426,7 +427,8 @@ class Membership:
 
     def unresponsive(self, workers: Iterable[str]) -> set[str]:
         """The `workers` that have missed a few heartbeats. If false alarms are common, it takes more heartbeats."""
-        weight = timeout_scale(self.world_size)  # A false alarm costs a large run more.
+        # A false alarm costs a large run more, and more of its hosts can raise one.
+        weight = max(timeout_scale(self.world_size), min(self.world_size / _WORKERS_PER_WEIGHT, 3))
         since = self.now - weight * _ALARM_MEMORY * self._deadline
         self._false_alarms = [alarm for alarm in self._false_alarms if alarm[0] > since]
         alarms, least = _alarm_counter([worker for _, worker in self._false_alarms]), self.min_patience()
@@ -627,7 +629,8 @@ class Membership:
 
     def eviction_is_near(self) -> bool:
         long_ago = self.now - (SILENCE - _COMPLAINTS) * self._deadline
-        return bool(self._cuts) or any(self._records[worker].heard_at < long_ago for worker in self.live)
+        is_charged = bool(self._cuts or self.sightings.charges)  # The watchers act on a charge that is not withdrawn.
+        return is_charged or any(self._records[worker].heard_at < long_ago for worker in self.live)
 
     # Queries.
 

@@ -131,8 +131,9 @@ class Subscribers:
         echo = heartbeat.sent if heartbeat.watcher_address else None  # A relay gets equal answers only once.
         self._send(route, EventBatch(after, missed, True, self.size, table, start_relay, watch, self.time, echo, rank))
 
-    def review_relays(self, now: float) -> None:
-        heartbeats = {name: (host.heartbeat, host.heard_at) for name, host in self._hosts.items()}
+    def review_relays(self, now: float, resumed_at: float) -> None:
+        """No relay counts as silent for a delay of the coordinator's own, which ended at `resumed_at`."""
+        heartbeats = {name: (host.heartbeat, max(host.heard_at, resumed_at)) for name, host in self._hosts.items()}
         self._relays.review(heartbeats, now, self.size)
 
     def forget(self, closed: Container[bytes], now: float) -> None:

@@ -85,6 +85,8 @@ class Watchers:
             return
         self._reviewed_at, self._late = self._membership.now, None
         long_ago = self._membership.now - _SILENT * self._deadline
+        if self.takes_turns and self._membership.resumed_at > long_ago:  # Their heartbeats may be waiting to be read.
+            long_ago = -math.inf
         silent = [name for name, host in self._hosts.items() if host.heard_at <= long_ago or self._is_lost(name)]
         # If this coordinator is the one that hears nothing, the silent watchers must evict its host's workers.
         for name in () if self._mandate.lacks_majority else silent:

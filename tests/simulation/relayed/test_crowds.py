@@ -152,6 +152,17 @@ def test_a_slow_coordinator_is_not_bypassed_and_blames_nobody() -> None:
     assert sum(host.followed != route for host, route in zip(crowd.run.hosts, followed, strict=True)) < _HOSTS / 10
 
 
+def test_a_coordinator_that_was_held_up_keeps_its_relays_and_watchers() -> None:
+    crowd = _training()
+    leader, until = crowd.leader, crowd.world.now + 2 * DEADLINE
+    table, watchers = leader.dispatcher.relays.table, leader.home.watcher.watchers
+    crowd.core.compute(0.2 * DEADLINE, "a wait for the core")
+    crowd.run.computing = 14
+    while crowd.world.now < until:
+        crowd.wait(0.05)
+        assert leader.dispatcher.relays.table == table and leader.home.watcher.watchers == watchers
+
+
 def test_the_workers_compute_on_until_most_have_found_a_successor() -> None:
     crowd = _training()
     crowd.lose([crowd.leader.home], quietly=False)
