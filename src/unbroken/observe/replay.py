@@ -5,15 +5,18 @@ import math
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping
 
+from msgspec.structs import replace
+
 from unbroken.agent import older_runs
 from unbroken.agent.init_from.forked_job import as_forked
 from unbroken.agent.init_from.forked_preflight import for_run
 from unbroken.agent.preflight_runner.batch_reader import BatchReader
 from unbroken.agent.preflight_runner.recorded_inputs import InputCheck
 from unbroken.agent.reference import load_checkpoint, preflight_in_child
+from unbroken.checkpoint import ledger
 from unbroken.checkpoint.catalog import check_checkpoint_exists, is_kept, saved_steps
 from unbroken.checkpoint.records.logs import Evidence, read_evidence
-from unbroken.checkpoint.records.run import RunRecord, read_bits
+from unbroken.checkpoint.records.run import RunRecord, other_bits, read_bits
 from unbroken.checkpoint.records.texts import TextPin
 from unbroken.checkpoint.store import Store
 from unbroken.cutting.finding import with_layers
@@ -29,7 +32,7 @@ from unbroken.numerics.reference import build_whole, train
 from unbroken.numerics.step import Step
 from unbroken.observe import history_checks
 from unbroken.observe.history import comparable_terms, lineage, open_run, refuse_changed_results
-from unbroken.preflight.fingerprint import PreflightResult, bits_differences, job_differences
+from unbroken.preflight.fingerprint import PreflightResult, job_differences
 
 
 def replay(directory: str, file: JobFile, number: int, from_save: int | None, show: Callable[[str], None]) -> bool:
@@ -57,13 +60,14 @@ def replay(directory: str, file: JobFile, number: int, from_save: int | None, sh
         show(f"a fork of {fork.describe()}")
     show(f"replaying steps {start + 1} to {number} from {f'the checkpoint of step {start}' if start else 'the start'}")
     evidence, matches = defaultdict(list), True
+    rescheduled = max((one.before for one in ledger.read(store).revisions_of("lr_scheduler")), default=0)
     for record in read_evidence(store):
         if start < record.step <= number:
             evidence[record.step].append(record)
     for step, before, after, result in train(model, start):
         totals = result.loss, result.grad_norm, result.count
         new = Stepped(0, result.step, *totals, model_hash(after), 0, result.examples, metrics=result.metrics)
-        found = list(_contradictions(step, after, evidence[new.step], model.in_graphs()))
+        found = list(_contradictions(step, after, evidence[new.step], model.in_graphs(), rescheduled))
         if differing := history_checks.differences(new, reports.get(new.step, new)):
             found.insert(0, f"replay and history: {differing}")
         if found and new.step == 1 and run.origin and preflight.older_run:
@@ -103,7 +107,7 @@ def _load_model(
     preflight, bits = older_runs.guarded(preflight_in_child(file), store, directory), read_bits(store)
     if differences := [
         *job_differences(run.job, preflight.job),
-        *(bits_differences(bits, preflight.bits) if bits else ()),
+        *(other_bits(store, bits, preflight) if bits else ()),
     ]:
         raise Refused(f"The run cannot be replayed with {file.path} here: {differences[0]}.")
     return model_at(start, directory, store, run, file, preflight, last), preflight
@@ -113,18 +117,21 @@ def model_at(
     step: int, directory: str, store: Store, run: RunRecord, file: JobFile, preflight: PreflightResult, last: int = 0
 ) -> Model:
     """The whole model, with the state of that checkpoint."""
-    model = model_of_run(directory, run, file, preflight, last)
+    model = model_of_run(directory, store, run, file, preflight, last)
     build_whole(model)
     load_checkpoint(model, store, step)
     return model
 
 
-def model_of_run(directory: str, run: RunRecord, file: JobFile, preflight: PreflightResult, last: int = 0) -> Model:
+def model_of_run(
+    directory: str, store: Store, run: RunRecord, file: JobFile, preflight: PreflightResult, last: int = 0
+) -> Model:
     """It holds no layer yet. With `last`, its job ends at that step."""
     job = with_layers(open_job(file, older_run=preflight.older_run), preflight.outline)
     job = with_plan(job, preflight.optimizers)
     job = dataclasses.replace(job, steps=last or job.steps)
-    model = empty_model(as_forked(job, for_run(preflight, run, directory)))
+    of_run = replace(for_run(preflight, run, directory), schedule=ledger.read(store).schedule)
+    model = empty_model(as_forked(job, of_run))
     model.sparse_dims = preflight.profile.sparse_dims
     return model
 
@@ -151,18 +158,22 @@ def _refuse_other_inputs(store: Store, model: Model, preflight: PreflightResult,
 
 
 def _contradictions(
-    step: Step, after: Mapping[str, Digests], evidence: list[Evidence], in_graphs: tuple[str, ...]
+    step: Step, after: Mapping[str, Digests], evidence: list[Evidence], in_graphs: tuple[str, ...], rescheduled: int
 ) -> Iterator[str]:
-    """Where a worker's own log disagrees with the replay. This identifies the worker that miscalculated."""
+    """Where a worker's own log disagrees with the replay. This identifies the worker that miscalculated.
+
+    Only the weights are comparable for format 2, and for the generations below `rescheduled`, which had another
+    `lr_scheduler`.
+    """
     for record in evidence:
         for batch, loss in sorted(record.losses.items()):
             if loss != (correct := step.losses.get(batch)):
                 yield f"{record.worker} got the loss and count {loss} for micro-batch {batch}, not {correct}"
-        of_format_2 = set(in_graphs) - set(record.in_graphs)  # Only their weights are still hashed alike.
+        older = record.after.keys() if record.generation < rescheduled else set(in_graphs) - set(record.in_graphs)
         if differing := [
             describe_state(name)
             for name, digests in record.after.items()
-            if (digests.weights != after[name].weights if name in of_format_2 else digests != after.get(name))
+            if (digests.weights != after[name].weights if name in older else digests != after.get(name))
         ]:
             yield f"{record.worker} had a different state of {', '.join(differing)}"
 

@@ -12,7 +12,7 @@ from unbroken.plan import butterfly
 from unbroken.plan.candidate import CandidateLayout, WorkerSpec
 from unbroken.plan.cost_model import CostModel
 from unbroken.plan.costs import Costs
-from unbroken.plan.cuts import CutSearch, dp_group_sizes, proportional_cuts
+from unbroken.plan.cuts import CutSearch, dp_group_sizes, proportional_cuts, two_way_shares
 from unbroken.plan.layout import GOLDEN, LayoutConfig
 from unbroken.plan.objective import Objective
 from unbroken.plan.placement import Placement
@@ -154,14 +154,13 @@ class Guesses:
     def _two_way_guesses(self, workers: Sequence[WorkerSpec]) -> Iterator[_Shape]:
         """Bidirectional pipelines. They have fewer messages and wider groups than a V, but need more memory.
 
-        So `auto` tries them only between hosts, or if one layer takes more than a stage's share of the time, and the
-        groups would be too narrow to make up for that.
+        So on one machine `auto` tries them only if a V's narrow groups could not even out their load: because one layer
+        takes more than a stage's share of the time, or because the workers are on hosts that stall and die one by one.
         """
         least = self._config.stages
         is_narrow = len(workers) < _TWO_WAY_REPLICAS * least
-        suits_one_machine = (
-            self._is_lumpy() and is_narrow and max(self._costs.bytes_at_cut) <= _LARGEST_LOCAL_TWO_WAY_MESSAGE
-        )
+        is_uneven = self._is_lumpy() or len({worker.host_name for worker in workers}) > 1
+        suits_one_machine = is_uneven and is_narrow and max(self._costs.bytes_at_cut) <= _LARGEST_LOCAL_TWO_WAY_MESSAGE
         if self._traits.bidirectional:
             fewest, too_many = 1, 2 * (self.least_stages(min(worker.memory for worker in workers)) or least)
         elif self._config.schedule == "auto" and (count_hosts(workers) > 1 or suits_one_machine):
@@ -171,7 +170,13 @@ class Guesses:
         for groups in range(max(fewest, math.ceil(least / 2)), too_many):
             if 2 * groups <= min(self._max_stages, len(workers)):
                 sizes = equal_sizes(len(workers), groups)
-                shapes = self._with_fitted_sizes([(proportional_cuts(self._layer_seconds, sizes, 2), sizes)], workers)
+                cuts = proportional_cuts(self._layer_seconds, sizes, 2)
+                if len(workers) > MANY_WORKERS and len({worker.site for worker in workers}) == 1:
+                    # Local search moves one worker at a time, which changes too little in so large a group.
+                    shares = two_way_shares(groups, len(workers), self._micro_batches)
+                    edges = proportional_cuts(numpy.ones(len(workers)), shares, 1)
+                    sizes = tuple(stop - start for start, stop in pairwise(edges))
+                shapes = self._with_fitted_sizes([(cuts, sizes)], workers)
                 yield from (s for s in shapes if self._traits.bidirectional or min(s[1]) >= _TWO_WAY_REPLICAS)
 
     def _is_lumpy(self) -> bool:

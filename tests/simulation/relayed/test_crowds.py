@@ -11,6 +11,7 @@ from unbroken import events
 from unbroken.agent import routes
 from unbroken.agent.connections import AgentConnections
 from unbroken.comm import messages as m
+from unbroken.coordinator import relays
 from unbroken.coordinator.membership import Membership
 from unbroken.coordinator.rendezvous import FEW_HOSTS
 
@@ -73,6 +74,43 @@ def test_a_host_without_workers_succeeds_a_coordinator_that_crashes() -> None:
     assert not crowd.leader.home.size
 
 
+def test_a_host_without_workers_that_comes_late_takes_over(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(Membership, "is_large_run", True)
+    (crowd := Crowd(_HOSTS, fan_in=_FAN_IN, quota=16)).arrive(_HOSTS, seconds=1)
+    crowd.until_all_train(within=3 * DEADLINE)
+    crowd.lose(crowd.run.hosts[:2], quietly=False)  # Those without workers.
+    crowd.until_event(events.LaidOut)
+    crowd.declare("rival")
+    crowd.run.add_host(0)
+    crowd.until(lambda: crowd.leader.home is crowd.run.hosts[-1], within=5 * DEADLINE)
+    crowd.until_all_train(within=DEADLINE / 2)
+    crowd.wait(3 * DEADLINE)
+    assert len(crowd.run.leaders) == 3 and not crowd.evicted() and crowd.events(events.LaidOut)[-1].repaired
+
+
+def test_few_hosts_keep_the_whole_table_of_sightings() -> None:
+    crowd = _training()
+    crowd.lose([crowd.leader.home], quietly=False)
+    crowd.until(lambda: len(crowd.run.leaders) == 2)
+    crowd.until_all_train(within=2 * DEADLINE)
+    crowd.wait(DEADLINE / 2)
+    alive = [host for host in crowd.run.hosts if host.alive]
+    keepers = [host for host in alive if len(host.watcher.table.present) == _HOSTS]
+    assert len(keepers) == 8 < sum(host.connections.is_direct for host in alive)
+    assert sum(host.watcher.is_appointed for host in keepers) == 3
+
+
+def test_the_first_relays_may_all_be_lost_once_half_have_been_exchanged(monkeypatch: pytest.MonkeyPatch) -> None:
+    """They are the first hosts to arrive, which may well be one rack."""
+    crowd = _training()
+    rack = [host for host in crowd.run.hosts if host.connections.relaying]
+    monkeypatch.setattr(relays, "_EXCHANGE", 0.5)
+    crowd.wait(4 * DEADLINE)
+    crowd.lose(rack)
+    crowd.wait(2 * DEADLINE)
+    assert crowd.evicted() == {f"{host.name}-0-0" for host in rack} and len(crowd.run.leaders) == 1
+
+
 def test_a_host_that_reads_its_own_claim_before_it_hears_of_its_win_stays_with_its_coordinator() -> None:
     (crowd := _arriving()).until_all_train(within=3 * DEADLINE)
     crowd.wait(1)
@@ -112,6 +150,17 @@ def test_a_slow_coordinator_is_not_bypassed_and_blames_nobody() -> None:
     assert len(crowd.run.leaders) == len(crowd.events(events.LaidOut)) == 1 and not crowd.evicted()
     assert crowd.connections - connections < _HOSTS / 10
     assert sum(host.followed != route for host, route in zip(crowd.run.hosts, followed, strict=True)) < _HOSTS / 10
+
+
+def test_a_coordinator_that_was_held_up_keeps_its_relays_and_watchers() -> None:
+    crowd = _training()
+    leader, until = crowd.leader, crowd.world.now + 2 * DEADLINE
+    table, watchers = leader.dispatcher.relays.table, leader.home.watcher.watchers
+    crowd.core.compute(0.2 * DEADLINE, "a wait for the core")
+    crowd.run.computing = 14
+    while crowd.world.now < until:
+        crowd.wait(0.05)
+        assert leader.dispatcher.relays.table == table and leader.home.watcher.watchers == watchers
 
 
 def test_the_workers_compute_on_until_most_have_found_a_successor() -> None:

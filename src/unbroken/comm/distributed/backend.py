@@ -53,11 +53,8 @@ class TorchBackend(Backend):
         else:
             self.release()
 
-    def send(self, generation: int, peer: str, key: Key, tensors: Tensors = (), note: bytes = b"") -> None:
-        if note:  # These few are not worth a link of their own.
-            self._transport.send(generation, peer, key, tensors, note)
-        else:
-            self._p2p.send(generation, peer, key, tensors)
+    def send(self, generation: int, peer: str, key: Key, tensors: Tensors = ()) -> None:
+        self._p2p.send(generation, peer, key, tensors)
 
     def failure(self) -> str:
         for group in list(self._groups.each):
@@ -140,6 +137,7 @@ class GroupAllReduce(AllReduce):
         groups: HopGroups,
     ) -> None:
         super().__init__(transport, generation, name, members, bucket)
+        self._hops = partial(self._hops, keep_peers=True)  # A process group lasts as long as the layout.
         self._groups = groups
         self._predecessor = ""
         self._has_successor = False
