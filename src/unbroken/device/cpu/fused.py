@@ -7,7 +7,7 @@ import ctypes
 import math
 
 import torch
-from torch import Tensor, nn
+from torch import Tensor
 
 from unbroken.device import gradient_sum
 from unbroken.device.gradient_sum import MAX_SHIFT, GradientReader, GradientSum, Rows
@@ -16,8 +16,6 @@ try:
     from unbroken.device.cpu import _fused as kernel
 except ImportError:  # The package was installed without a C compiler.
     kernel = None  # type: ignore[assignment]
-
-_ORDINARY = (Tensor, nn.Parameter)
 
 
 class _Target(ctypes.Structure):
