@@ -30,7 +30,7 @@ class Backend:
     def open(self, generation: int, device: torch.device) -> None:
         """Blocks until the all-reduces can run."""
 
-    def send(self, generation: int, peer: str, key: Key, tensors: Tensors = ()) -> None:
+    def send(self, generation: int, peer: str, key: Key, tensors: Tensors = (), note: bytes = b"") -> None:
         """Sends activations or their gradients, without blocking. They may overtake earlier messages."""
         raise NotImplementedError
 
@@ -59,5 +59,5 @@ class ZeroMQBackend(Backend):
     ) -> AllReduce:
         return AllReduce(self._transport, generation, name, members, bucket, places)
 
-    def send(self, generation: int, peer: str, key: Key, tensors: Tensors = ()) -> None:
-        self._transport.send(generation, peer, key, tensors)
+    def send(self, generation: int, peer: str, key: Key, tensors: Tensors = (), note: bytes = b"") -> None:
+        self._transport.send(generation, peer, key, tensors, note)

@@ -169,7 +169,7 @@ class CommitProtocol:
             cannot_write=tuple(sorted(cannot_write)) if checkpoint else (),
             learners=self.catch_up.to_update() if decision else (),
             compute=compute,
-            quotas=self.balancer.rebalance_quotas() if decision and compute else (),
+            quotas=self.balancer.rebalance_quotas((step + 1) // 2 % 2 == 1) if decision and compute else (),
             evaluate=phase is Phase.EVALUATING or (compute and self.evaluations.is_due(step)),
             disputed=self.counter.input_disputes.of(step + 1),
             blame=self.recovery.blame.news(self.out.wall),

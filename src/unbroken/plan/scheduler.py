@@ -120,8 +120,11 @@ class PassScheduler:
         backwards = forwards + len(self._in_flight[chunk]) + offloaded
         return forwards, backwards, sum(pass_.chunk == chunk for pass_ in self._deferred)
 
+    def chunks_with_backlog(self) -> frozenset[int]:
+        """The chunks in which more than one of this worker's own micro-batches is unfinished."""
+        return frozenset(c for c, waiting in self._waiting.items() if len(waiting) + len(self._in_flight[c]) > 1)
+
     def unfinished_chunks(self) -> set[int]:
-        """The chunks in which one of this worker's own micro-batches has yet to run its backward pass."""
         return {chunk for chunk, waiting in self._waiting.items() if waiting or self._in_flight[chunk]}
 
     def offloadable(self, arrived: Iterable[Pass]) -> list[Pass]:
@@ -134,9 +137,20 @@ class PassScheduler:
             (pass_ for pass_ in own if (pass_.kind == FORWARD) == (pass_.chunk == last)), key=self._ideal_tick
         )
 
+    def not_begun(self, arrived: Iterable[Pass]) -> list[Pass]:
+        """The forward passes whose input is here, the most urgent first. Of the first chunk's, only the last."""
+        passes = [pass_ for pass_ in arrived if pass_.kind == FORWARD and pass_.chunk and self._is_next(pass_)]
+        if first_chunk := self._waiting.get(0):
+            passes.append(Pass(0, max(first_chunk), FORWARD))
+        return sorted(passes, key=self._ideal_tick)
+
     def remove(self, pass_: Pass) -> None:
         """Takes a micro-batch out of the queue, given its next pass."""
         (self._waiting if pass_.kind == FORWARD else self._in_flight)[pass_.chunk].remove(pass_.micro_batch)
+
+    def add_rerouted(self, chunk: int, micro_batch: int) -> None:
+        """The micro-batch becomes one of this worker's own."""
+        self._waiting[chunk].add(micro_batch)
 
     def add_offloaded(self, chunk: int, micro_batch: int) -> None:
         self._offloaded.append(Pass(chunk, micro_batch, FORWARD))

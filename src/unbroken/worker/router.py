@@ -35,16 +35,16 @@ class LoadReports:
         self._received: Counter[str] = Counter()
 
     def send(self, peer: str, report: LoadReport) -> None:
-        key = ("load", self._transport.me, self._sent[peer])
+        key = ("pull", self._transport.me, self._sent[peer])
         self._transport.send(self._generation, peer, key, note=msgspec.msgpack.encode(report))
         self._sent[peer] += 1
 
     def next_sender(self) -> str | None:
         """A peer replica whose next report has arrived."""
-        return next((peer for peer in self.names if ("load", peer, self._received[peer]) in self._transport), None)
+        return next((peer for peer in self.names if ("pull", peer, self._received[peer]) in self._transport), None)
 
     def receive(self, peer: str, device: torch.device) -> LoadReport:
-        message = self._transport.take(self._generation, ("load", peer, self._received[peer]), device)
+        message = self._transport.take(self._generation, ("pull", peer, self._received[peer]), device)
         self._received[peer] += 1
         return _LOAD_REPORT.decode(message.note)
 

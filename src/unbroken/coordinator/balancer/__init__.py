@@ -43,7 +43,7 @@ _WORKERS_LAST_SECONDS, _LAYER_TIMES_LAST_SECONDS = 20.0, 600.0
 """How long a new set of workers, and corrected layer times, are expected to last. New speeds may not last at all."""
 _MIN_SHIFT = 0.06
 """Unless a group's total speed, or the run's, changes by this fraction, no other layout can gain enough."""
-_MIN_QUOTA_GAIN = 0.02
+_MIN_QUOTA_GAIN = 0.0
 """The fraction that new quotas must take off the time of a group's slowest worker."""
 _TIMED_REPLICAS = 16
 """A layer's time is taken from this many of its workers at most, since the decision on the step waits for that."""
@@ -212,7 +212,10 @@ class Balancer:
         self._plan_is_stale, self._searched_at, self._challenger = True, (), None
         self._foreseeable_seconds = _LAYER_TIMES_LAST_SECONDS
 
-    def rebalance_quotas(self) -> Quotas:
+    _slack = False
+
+    def rebalance_quotas(self, slack: bool) -> Quotas:
+        self._slack = slack
         """The quotas for the next step. Empty if they stay as they are."""
         assert self.layout is not None
         if self._is_futile:
@@ -224,6 +227,9 @@ class Balancer:
         quotas = []
         for dp_group, old in zip(layout.dp_groups, layout.quotas, strict=True):
             speeds = [self.speeds.predict(worker) for worker in dp_group]
+            if self._slack:
+                knee = 0.75 * sorted(speeds)[len(speeds) // 2]
+                speeds = [v * max(min(1.0, v / knee) ** 2, 0.3) for v in speeds]
             new = balance_quotas(sum(old), speeds, layout.bidirectional)
             before, after = (max(n / speed for n, speed in zip(q, speeds, strict=True)) for q in (old, new))
             quotas.append(new if after < (1 - _MIN_QUOTA_GAIN) * before else old)
