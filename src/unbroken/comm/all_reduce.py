@@ -79,7 +79,7 @@ class AllReduce:
         """A large bucket is reduced in segments, each a range of its elements with this worker's hops for them."""
 
     def balance(self, quotas: Sequence[int]) -> None:
-        """Gives slower members smaller slices to sum. All must call it with the same quotas, between the same steps."""
+        """Gives slower members less to sum, which can change `peers`. All must call it alike, between the same steps."""
         if len(self.members) > 1:
             weights = slice_weights(self.members, quotas)
             self._segments = [(elements, self._hops(elements, weights)) for elements, _ in self._segments]

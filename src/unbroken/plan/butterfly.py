@@ -5,6 +5,9 @@ with its slice, and an all-gather returns the totals the same way. A group of 64
 a ring takes 126 hops. journal/all-reduce-shape.md compares other shapes.
 
 Members that share a host, or else a site, form the rows. So their sums leave that place once, and not once for each.
+
+Every hop waits for the slowest member that adds up a slice. So the slowest members of a row add up nothing: they only
+send their sums, and receive the totals. See journal/short-steps.md.
 """
 
 import math
@@ -33,6 +36,10 @@ _SMALL_PLACE = 4
 """A host or site with under a quarter of the largest one's members gets no row, unless such have a quarter of all."""
 _STEADY_ROWS = 16
 """This many rows grow wider before more are added, so a group of 250 keeps its peers when it loses an eighth."""
+_SPARED_SHARE = 1 / 4
+"""Where speeds differ, this share of each row adds up no slice."""
+_SWAP_FACTOR = 1.35
+"""A member takes over a slice if its weight is this many times the owner's. That gives a whole column a new peer."""
 
 Places = Sequence[Mapping[str, str]]
 """The host of each worker, and then the site of each."""
@@ -63,15 +70,23 @@ class Traffic(NamedTuple):
 
 
 def hops(
-    members: Sequence[str], me: str, elements: range, weights: Mapping[str, int] | None = None, places: Places = ()
+    members: Sequence[str],
+    me: str,
+    elements: range,
+    weights: Mapping[str, int] | None = None,
+    places: Places = (),
+    keep_peers: bool = False,
 ) -> list[Hop]:
     """The reduce-scatter of member `me`. After the last hop, its `kept` elements hold the sum over all members.
 
-    `weights` set the sizes of the slices. They do not change who sends to whom.
+    `weights` set the sizes of the slices. With several rows they also decide who has one, unless told to `keep_peers`.
     """
     if len(members) == 1:
         return []
     rows, width = _arrange(members, places)
+    if weights and len(rows) > 1 and not keep_peers:
+        width -= int(_SPARED_SHARE * width)
+        rows = [_slowest_last(row, width, weights) for row in rows]
     sizes = [sum(weights[row[column]] for row in rows) if weights else 1 for column in range(width)]
     edges = [elements.start + len(elements) * edge // sum(sizes) for edge in accumulate(sizes, initial=0)]
     row = next(row for row in rows if me in row)
@@ -82,7 +97,18 @@ def hops(
         return [Hop(gives, (), range(0))]
     kept = range(edges[column], edges[column + 1])
     takes = tuple(Piece(row[other], kept.start, kept.stop) for other in others)
-    return [Hop(gives, takes, kept), *hops([other[column] for other in rows], me, kept, weights, places)]
+    return [Hop(gives, takes, kept), *hops([other[column] for other in rows], me, kept, weights, places, keep_peers)]
+
+
+def _slowest_last(row: Sequence[str], width: int, weights: Mapping[str, int]) -> list[str]:
+    """Swaps the slow ones among a row's first `width` members with faster ones behind. All others keep their column."""
+    swapped = list(row)
+    slow_owners = sorted(range(width), key=lambda column: weights[row[column]])
+    fast_extras = sorted(range(width, len(row)), key=lambda column: -weights[row[column]])
+    for slow, fast in zip(slow_owners, fast_extras, strict=False):
+        if weights[row[fast]] >= _SWAP_FACTOR * weights[row[slow]]:
+            swapped[slow], swapped[fast] = row[fast], row[slow]
+    return swapped
 
 
 def _arrange(members: Sequence[str], places: Places) -> tuple[list[list[str]], int]:
