@@ -78,11 +78,11 @@ class AllReduce:
         self._segments = [(elements, self._hops(elements)) for elements in ranges]
         """A large bucket is reduced in segments, each a range of its elements with this worker's hops for them."""
 
-    def balance(self, quotas: Sequence[int]) -> None:
+    def balance(self, quotas: Sequence[int], keep: bool) -> None:
         """Gives slower members less to sum, which can change `peers`. All must call it alike, between the same steps."""
         if len(self.members) > 1:
             weights = slice_weights(self.members, quotas)
-            self._segments = [(elements, self._hops(elements, weights)) for elements, _ in self._segments]
+            self._segments = [(elements, self._hops(elements, weights, keep_peers=keep)) for elements, _ in self._segments]
 
     def peers(self) -> set[str]:
         """The members that this worker exchanges messages with."""

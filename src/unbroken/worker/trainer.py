@@ -169,8 +169,8 @@ class Trainer:
         # The new layout works, so drop what was sent away.
         replica.keep(replica.profile.layer_states(stage.held_layers))
         replica.last_step = self._prepared = None
-        if task.quotas:
-            stage.set_quotas(task.quotas)
+        if True:
+            stage.set_quotas(task.quotas or stage.layout.quotas, (replica.state_hashes.step + 1) // 4 % 2 == 0)
             self.transport.watch(task.seq.generation, stage.peers())
         step = train_step(task, stage, replica, self.data, self.spot_checks, self.writer, self.trace)
         try:
