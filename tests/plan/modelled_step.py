@@ -15,7 +15,7 @@ from unbroken.numerics.step_result import StepStats
 from unbroken.plan import butterfly
 from unbroken.plan.costs import Costs
 from unbroken.plan.layout import Layout
-from unbroken.plan.offload import Offloader, offload_peers
+from unbroken.plan.offload import Offloader, may_help, offload_peers
 from unbroken.plan.pace import SpeedEstimator
 from unbroken.plan.schedule import Pass, PassKind, successor
 from unbroken.plan.scheduler import PassScheduler, Queues, pass_queues
@@ -76,7 +76,7 @@ class Host:
         self._busy_until = self._network_until = step.now
         self._scheduler, peers = PassScheduler(step.layout, queues), offload_peers(step.layout, name)
         capacity = step.costs.memory_budget(step.layout, self.stage, MEMORY, repairs=True).offloads
-        self.offloads = Offloader(1, self._scheduler, pace, peers, capacity)
+        self.offloads = Offloader(1, self._scheduler, pace, peers, capacity * may_help(step.layout, name))
         stand_in: Any = self
         reports, seq = LoadReports(stand_in, 0, peers), SequenceNumber(0, 1)
         self._router = Router(stand_in, stand_in, seq, step.routes, None, reports, self.offloads, stand_in)
@@ -88,8 +88,13 @@ class Host:
         slowdown = self.seconds["passes"] / (self.seconds["work"] or 1)
         times = {index: layers[index].seconds * slowdown for index in layout.layers_of(self.stage)}
         waited = self.voted_at - (self.passes[-1][2] if self.passes else self._step.start)
-        network = {"preempted": self.seconds["preempted"], "all_reduce": waited, "queued": self.seconds["preempted"]}
-        return Vote(StepStats({}, {}, {}, True, True, None), busy, layer_seconds=times, **network)
+        times_spent = {
+            "preempted": self.seconds["preempted"],
+            "all_reduce": waited,
+            "queued": self.seconds["preempted"],
+        }
+        times_spent["longest_pass"] = self.offloads.longest_pass
+        return Vote(StepStats({}, {}, {}, True, True, None), busy, layer_seconds=times, **times_spent)
 
     # What `Router` calls. A tensor is represented by its size in bytes.
 

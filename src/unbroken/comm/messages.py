@@ -703,6 +703,8 @@ class Vote(_Message, frozen=True, omit_defaults=True):
     """Seconds from the end of its last pass until it had the summed gradients."""
     queued: float = 0.0
     """The part of `busy` for which it waited for a core."""
+    longest_pass: float = 0.0
+    """In seconds."""
     held_out_batches: tuple[tuple[int, int], ...] = ()
     """The number and the hash of each micro-batch that it loaded of the held-out set."""
     data: DataUsed = DataUsed()

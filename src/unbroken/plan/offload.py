@@ -39,6 +39,8 @@ _TOLERANCE = 0.25
 _LATE_FACTOR = 1.03
 """A worker asks for help if its passes will take this many times their usual time."""
 _MOST_PEERS_ASKED = 8
+LARGE_GROUP = 16
+"""So many replicas can do without the work of one."""
 
 Arrived = Callable[[], Collection[Pass]]
 """Lists the passes whose inputs have arrived."""
@@ -84,6 +86,14 @@ def offload_peers(layout: Layout, worker: str) -> list[str]:
     return list(dict.fromkeys(piece.peer for hop in first_hop for piece in (*hop.gives, *hop.takes)))
 
 
+def may_help(layout: Layout, worker: str) -> bool:
+    """A worker whose quota is far below its peers' is slow or unsteady. A large group has better helpers."""
+    stage = layout.stage_of(worker)
+    quotas = layout.quotas[stage]
+    own = quotas[layout.dp_groups[stage].index(worker)]
+    return len(quotas) < LARGE_GROUP or 2 * own >= sum(quotas) / len(quotas)
+
+
 @dataclass
 class _OpenOffer:
     """An offer that this worker has yet to answer."""
@@ -106,6 +116,7 @@ class Offloader:
         """`capacity` is how many offloaded micro-batches this worker has memory for."""
         self.senders: dict[tuple[int, int], str] = {}
         """For each (chunk, micro-batch) offloaded to this worker, the peer that it came from."""
+        self.longest_pass = 0.0
         self.has_news = False
         """Whether a pass has ended that may have made a message due."""
         self._seq, self._scheduler, self._speed, self._capacity = seq, scheduler, speed, capacity
@@ -129,7 +140,7 @@ class Offloader:
         """Notes a finished pass, and decides whether to ask for help."""
         work = self._speed.record(pass_, split, seconds)
         self._work_done, self._work_left = self._work_done + work, self._work_left - work
-        self._seconds += seconds
+        self._seconds, self.longest_pass = self._seconds + seconds, max(self.longest_pass, seconds)
         if self._asked_peers and self._needs_more_help() and self._scheduler.offloadable(arrived()):
             self._is_request_due = True
         self._refused_by.clear()

@@ -1,7 +1,8 @@
 """Load balancing. From the times in the workers' votes, `Balancer` adjusts four things.
 
 - The layers' profiled times: all after the first steps (calibration.py), and any that proves wrong (layer_drift.py).
-- Each worker's quota of micro-batches, after any step, by its estimated speed (speeds.py). This needs no quiesce.
+- Each worker's quota of micro-batches, after any step, by its estimated speed (speeds.py) and by how often it
+  stalls (unsteady.py). This needs no quiesce.
 - The price of the links between sites (site_links.py).
 - The layout, once a better one would have paid for the change (challenger.py). The search is in plan/planner.py.
   The new layout stays unless it measures slower (layout_trial.py).
@@ -26,6 +27,7 @@ from unbroken.coordinator.balancer.layout_trial import LayoutTrial
 from unbroken.coordinator.balancer.losses import Losses
 from unbroken.coordinator.balancer.site_links import SiteLinkMeter
 from unbroken.coordinator.balancer.speeds import JUMP, SAMPLE_SECONDS, Speeds
+from unbroken.coordinator.balancer.unsteady import UnsteadyWorkers
 from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.membership import Membership
 from unbroken.coordinator.witnesses import checks_all, racks_in
@@ -70,7 +72,7 @@ class Balancer:
         self._config, self._membership = config, membership
         self._costs, self._calibration = Costs(config.profile), Calibration(config.profile)
         self._drift, self._link, self._site_meter = LayerDrift(), REMOTE_BYTES_PER_SECOND, SiteLinkMeter()
-        self._losses = Losses(config.deadline)
+        self._losses, self._unsteady = Losses(config.deadline), UnsteadyWorkers()
         self._recent_seconds: deque[float] = deque(maxlen=_RECENT_STEPS)
         self._plan_is_stale, self._after_eviction, self._repairing = True, False, False
         self._is_futile = False
@@ -171,6 +173,8 @@ class Balancer:
         self._time_layers(layout, votes, local)
         queued = {worker: vote.queued for worker, vote in votes.items()}
         change = self.speeds.observe(layout, busy, self._membership.now, local, queued)
+        if not local:  # Workers that share cores stall by chance.
+            self._unsteady.observe(layout, votes)
         running = [vote.busy - vote.queued for vote in votes.values()]
         self._is_futile = self._membership.is_large_run and max(running) < _NEGLIGIBLE * self._trial.step_seconds
         shifted = change > 0 and not self._is_futile and self._has_shifted(self.layout)
@@ -233,7 +237,7 @@ class Balancer:
     def _with_balanced_quotas(self, layout: Layout) -> Layout:
         quotas = []
         for dp_group, old in zip(layout.dp_groups, layout.quotas, strict=True):
-            speeds = [self.speeds.predict(worker) for worker in dp_group]
+            speeds = self._unsteady.discounted(dp_group, [*map(self.speeds.predict, dp_group)], sum(old))
             new = balance_quotas(sum(old), speeds, layout.bidirectional)
             before, after = (max(n / speed for n, speed in zip(q, speeds, strict=True)) for q in (old, new))
             quotas.append(new if after < (1 - _MIN_QUOTA_GAIN) * before else old)
