@@ -104,6 +104,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [idle-hosts.md](idle-hosts.md) | Designs against waiting on one-core hosts, ranked in a model and tried on 64. |
 | [offloading.md](offloading.md) | Balancing within a step, by handing backward passes to peer replicas. |
 | [rerouting.md](rerouting.md) | Deciding during the step who runs a micro-batch: the designs, an oracle, and 128 hosts. |
+| [work-stealing.md](work-stealing.md) | Offers from the helper in place of rerouting, more workers for later groups, and hosts that stall. |
 
 ## Communication
 
@@ -217,7 +218,7 @@ The targets of 0.4, each with its figure, its bottleneck and what to try next:
 |---|---|---|---|
 | A start on 500 hosts within 60 s | 51 and 50 s on 497, with one election, no eviction and `bbf2f81a`'s hashes ([where-the-time-goes.md](where-the-time-goes.md)). 1,000 hosts were refused. | Imports and the preflight, 16 to 18 s until 90% have joined, and step 1, which is computed twice in 25 s. | `make storm-scale`, which has not run in full. Then 1,000 hosts. |
 | A failover in 2 s, an eighth of the hosts in 3 s, and 97% through ten faults | 0.9 and about 4 s; 1.8 s; **91%.** Workers compute on through a join ([computing-on.md](computing-on.md)). | A trial of a new layout dies with its coordinator, which cost a fifth of that loss. A successor needs 3 ms for each host. If nearly all relays die at once, healthy workers are evicted. | Let a successor inherit the measured step time of the last layout. Then have only watchers send it their tables. |
-| 70% of the ideal on cluster-512 | 63% in one run on 497 hosts, two-way, and 50% with cluster-1000's work for each worker ([where-the-time-goes.md](where-the-time-goes.md#the-second-table)). Rerouting gains 2 to 4% in a model, and 1.6 ± 1.6% on 128 hosts ([rerouting.md](rerouting.md)). | The last tenth of the workers end 0.7 s after the others, mostly through stalls. Then packets. | Check the planner's new charge on one-way pipelines at 256 and 1,000 hosts. Model idle replicas that repeat the last input gradients. |
+| 70% of the ideal on cluster-512 | 63% in one run on 497 hosts, two-way, and 50% with cluster-1000's work for each worker ([where-the-time-goes.md](where-the-time-goes.md#the-second-table)). A replay of those hosts gives the later changes 66% and 54% ([work-stealing.md](work-stealing.md)). | Passes take 1.3 s a step more than the ideal, through packets and Python with cold caches. The last worker ends 0.7 s after the median, of which better stealing could gain 0.2. | Fewer messages, or a transport without Python. Leave out a host that is suspected again and again, by what it is worth to a run of that size. |
 | 1.4 times `bbf2f81a` on llama-12, and 1.2 on local-12 | 1.34 to 1.42, and 1.06 to 1.43. Over torchft: 1.02 to 1.15, and 0.82 to 1.32 ([where-the-time-goes.md](where-the-time-goes.md#on-one-machine)). local-30 and SmolLM2 were not run. | The passes, and the 459 ms that follow the last. A second layout in some runs costs time and memory. | Measure the ideal for longer, and the guards' cost in more pairs. Find the cause of the second layout. |
 | Step 1 within 1.2 times the peer's | 1.3 to 2.0 times torchft's ([a-shorter-start.md](a-shorter-start.md)). A resume was not timed on a quiet machine. | The survey and then the last layer's checks, in turn. Some jobs compute step 1 twice. | Register and plan a run from the survey alone, so that the probes can overlap step 1. |
 | A shorter all-reduce, and cheaper packets | On llama-12 its work fell from 206 to 125 ms, which whole runs do not resolve ([lent-sums.md](lent-sums.md)). Pings cost about 1.2% less. The tail on many hosts is as it was ([reduce-tail.md](reduce-tail.md)). | On one machine, the wait for the last member. On many, hosts that the hypervisor stalls, and 13 ms a megabyte. | Decide a step without waiting for every replica's totals. |
@@ -227,7 +228,7 @@ The targets of 0.4, each with its figure, its bottleneck and what to try next:
 | The user's own module, and a live run | `Job(model=...)` has the speed of a cut by hand, within the noise of 2%, and starts 5 s later for 16 blocks ([whole-modules.md](whole-modules.md)). `save`, `stop`, `drain`, `evaluate` and several held-out sets work, on up to 12 hosts, and so do [distributed checkpoints](distributed-checkpoints.md). | The first host, and `plan`, run the whole module three times in one process. `CausalLM` has its own trial and its own answers for other layers. | Compare the layers side by side. Give `CausalLM` the log at the next revision of the arithmetic. |
 | A resume with another future | Built for `lr_scheduler`, a `Mixture`'s weights and the evaluation ([another-future.md](another-future.md)). | The first update replays the schedule, for 3 to 6 s a layer state at step 100,000. Only the job file is sliced. | Replay once for all layer states of a kind. Slice other modules and files of settings. |
 | Steady tests | The gate, declared times and `make quick` exist ([steady-tests.md](steady-tests.md)). The three passes in a row, one beside 16 busy processes, have not run. | The failure detector keeps the real clock. | Run `make record` on an idle machine. |
-| src/ below 74,000 lines | 82,700. | The features added far more than they replaced, and hardly a line is dead or repeated. | Decide on [the deletions that cost a feature or a promise](what-could-go.md), and put `CausalLM` wholly on `cutting/`. Rerouting, lent sums and reading ahead have shown no gain in a whole run: measure them again, and delete what does not pay. |
+| src/ below 74,000 lines | 82,700. | The features added far more than they replaced, and hardly a line is dead or repeated. | Decide on [the deletions that cost a feature or a promise](what-could-go.md), and put `CausalLM` wholly on `cutting/`. Lent sums and reading ahead have shown no gain in a whole run: measure them again, and delete what does not pay. |
 
 Not yet shown for the new rules on ledgers, forks, pins and names:
 

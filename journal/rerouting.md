@@ -1,5 +1,7 @@
 # Rerouting micro-batches within a step
 
+Rerouting has since been deleted: see [work-stealing.md](work-stealing.md).
+
 **Problem.** On 497 one-core hosts a fifth of a step is idle, and the last worker is another one in each step ([where-the-time-goes.md](where-the-time-goes.md)).
 The integer sums let any replica run any micro-batch, so we expected much from choosing during the step.
 

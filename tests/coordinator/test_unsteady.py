@@ -12,13 +12,14 @@ from unbroken.plan.layout import Chunk, Layout
 from unbroken.plan.offload import may_help
 
 
-def after_steps(size: int, *steps: Mapping[str, float], usual: float = 0.1) -> set[str]:
-    """Each step has the longest passes that differ from the `usual` one."""
-    names, unsteady = tuple(map(str, range(size))), UnsteadyWorkers()
-    layout = Layout((Chunk(0, 3, 0, 1),), (names,), ((8,) * size,), "1f1b")
-    stats = StepStats({}, {}, {}, True, True, None)
+def after_steps(size: int, *steps: Mapping[str, float] | None, usual: float = 0.1) -> set[str]:
+    """Each step has the longest passes that differ from the `usual` one, or is None if the last worker is away."""
+    unsteady, stats = UnsteadyWorkers(), StepStats({}, {}, {}, True, True, None)
     for longest in steps:
-        unsteady.observe(layout, {name: Vote(stats, 4.0, longest_pass=longest.get(name, usual)) for name in names})
+        names = tuple(map(str, range(size - (longest is None))))
+        layout = Layout((Chunk(0, 3, 0, 1),), (names,), ((8,) * len(names),), "1f1b")
+        votes = {name: Vote(stats, 4.0, longest_pass=(longest or {}).get(name, usual)) for name in names}
+        unsteady.observe(layout, votes)
     return unsteady.workers
 
 
@@ -44,6 +45,10 @@ def test_only_the_worst_sixteenth_of_a_group_is_relieved(size: int, expected: se
 def test_a_worker_that_stalls_no_more_gets_its_work_back() -> None:
     stalls = [{"3": 1.5}] * 2
     assert after_steps(32, *stalls, *[{}] * 10) == {"3"} and not after_steps(32, *stalls, *[{}] * 20)
+
+
+def test_a_short_absence_does_not_clear_a_workers_record() -> None:
+    assert after_steps(32, {"31": 1.5}, {"31": 1.5}, None, {}) == {"31"}
 
 
 def test_the_balancer_leaves_a_stalling_host_one_micro_batch() -> None:

@@ -20,6 +20,7 @@ _MOST_FROM_ONE_STEP = 0.9
 """Of the limit. So one stall is never enough, however long."""
 _FORGIVENESS = 0.03
 """The share of its record that an unsteady worker loses in a step. With so little work it has few chances to stall."""
+_NEGLIGIBLE = 0.1
 _MICRO_BATCHES_LEFT = 1.5
 """An unsteady worker's share of a step, which `balance_quotas` rounds down."""
 
@@ -31,7 +32,8 @@ class UnsteadyWorkers:
         """By worker: its mean stall in a step, as a multiple of the time that its work saves its group."""
 
     def observe(self, layout: Layout, votes: Mapping[str, Vote]) -> None:
-        harm: dict[str, float] = {}
+        # A long stall can cost a worker its place for a few steps, which must not clear its record.
+        harm = {worker: (1 - _FORGIVENESS) * old for worker, old in self._harm.items() if old > _NEGLIGIBLE}
         unsteady: set[str] = set()
         for dp_group in layout.dp_groups:
             saved_seconds = statistics.median(votes[worker].busy for worker in dp_group) / len(dp_group)
