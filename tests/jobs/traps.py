@@ -115,6 +115,7 @@ _DIARY: dict[Point, Callable[..., tuple[object, ...]]] = {
     Point("unbroken.numerics.step:Step", "backward_weights"): lambda s, layers, m: ("half", s.number, layers[0], m),
     Point("unbroken.numerics.step:Step", "forget"): lambda s, layers, m: ("forget", s.number, layers[0], m),
     Point("unbroken.worker.router:Router", "_offload"): _offload_entry,
+    PHASES["moving"]: lambda step: ("moving", step.number),
     PHASES["giving"]: lambda *_: ("give", 0),
     PHASES["keeping-up"]: lambda _, __, result, *___: ("update", result.step),
 }
