@@ -135,6 +135,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [starting.md](starting.md) | Shortening the time from the command to the first layout. |
 | [a-shorter-start.md](a-shorter-start.md) | Why returning hosts repeated the checks, what now overlaps, and why step 1 was computed twice. |
 | [spare-sums.md](spare-sums.md) | Step 1 also sums at the likely scales, and so is computed once. |
+| [starting-side-by-side.md](starting-side-by-side.md) | The survey runs in lanes, slow hosts take over a verdict, and the fastest go first. |
 | [like-for-like.md](like-for-like.md) | Our published figures were unfair: the baselines lacked our GEMM, and torchft had lost some of its replica groups. |
 | [zeros-in-gradients.md](zeros-in-gradients.md) | The GEMM skips the gradients of padded tokens, with the same bits. |
 
@@ -221,7 +222,7 @@ The targets of 0.4, each with its figure, its bottleneck and what to try next:
 | A failover in 2 s, an eighth of the hosts in 3 s, and 97% through ten faults | 0.9 and about 4 s; 1.8 s; **91%.** Workers compute on through a join ([computing-on.md](computing-on.md)). | A trial of a new layout dies with its coordinator, which cost a fifth of that loss. A successor needs 3 ms for each host. If nearly all relays die at once, healthy workers are evicted. | Let a successor inherit the measured step time of the last layout. Then have only watchers send it their tables. |
 | 70% of the ideal on cluster-512 | 63% in one run on 497 hosts, two-way, and 50% with cluster-1000's work for each worker ([where-the-time-goes.md](where-the-time-goes.md#the-second-table)). A replay of those hosts gives the later changes 66% and 54% ([work-stealing.md](work-stealing.md)). | Passes take 1.3 s a step more than the ideal, through packets and Python with cold caches. The last worker ends 0.7 s after the median, of which better stealing could gain 0.2. | Fewer messages, or a transport without Python. Leave out a host that is suspected again and again, by what it is worth to a run of that size. |
 | 1.4 times `bbf2f81a` on llama-12, and 1.2 on local-12 | 1.34 to 1.42, and 1.06 to 1.43. Over torchft: 1.02 to 1.15, and 0.82 to 1.32 ([where-the-time-goes.md](where-the-time-goes.md#on-one-machine)). local-30 and SmolLM2 were not run. | The passes, and the 459 ms that follow the last. A second layout in some runs costs time and memory. | Measure the ideal for longer, and the guards' cost in more pairs. Find the cause of the second layout. |
-| Step 1 within 1.2 times the peer's | 1.3 to 2.0 times torchft's ([a-shorter-start.md](a-shorter-start.md)). A resume was not timed on a quiet machine. | The survey and then the last layer's checks, in turn. Some jobs compute step 1 twice. | Register and plan a run from the survey alone, so that the probes can overlap step 1. |
+| Step 1 within 1.2 times the peer's | Over torchrun: 1.24 to 1.36 on llama-12, 1.24 to 1.44 for a module, 0.7 to 0.9 on local-12, and about 2 on one core. Resumes on several cores take 1.0 to 1.3 times as long ([starting-side-by-side.md](starting-side-by-side.md)). | The last layer's probe and the plain loop, 3 to 5 s after the survey. Each build of a module's layer records the whole model. | Let workers build and compute before the run is registered. Record a module only once in a process. Time SmolLM2. |
 | A shorter all-reduce, and cheaper packets | On llama-12 its work fell from 206 to 125 ms, which whole runs do not resolve ([lent-sums.md](lent-sums.md)). Pings cost about 1.2% less. The tail on many hosts is as it was ([reduce-tail.md](reduce-tail.md)). | On one machine, the wait for the last member. On many, hosts that the hypervisor stalls, and 13 ms a megabyte. | Decide a step without waiting for every replica's totals. |
 | GPUs | `--device cuda` passes on the stand-in, with tensors lent from device to device, and has never run on a GPU: all requests for one failed ([cuda.md](cuda.md)). | Unknown without a GPU. | `make test-cuda` on a GPU. |
 | Real pools | Two sites keep 94% of the speed at 20 Mbit/s ([sites.md](sites.md)), and nine hosts keep 90% under churn, but 76% if their memory is full ([newcomers-and-churn.md](newcomers-and-churn.md)), in one run each. Large mixed pools have only been planned. | A full worker has no room for a repair, so its step starts over. A lost site costs a restore. | Have the planner value that room. Join in the middle of a long step. Price transfers between sites. |

@@ -1850,3 +1850,12 @@ No independent reader has seen these yet.
 | `test_all_stages_copy_their_state_only_if…` is now `test_each_layer_state_is_copied_only_once_unless_a_stage_has_two_parties` | It demanded no copy with three parties. It now demands exactly one of each layer state. |
 | `test_sound_hosts_end_a_pause_after_many_ties` | It became two tests of the same seed in `test_bad_machines.py`, one for each fix. |
 | `loses_a_witness` and `lost_a_witness` of the audits | Stricter. They excuse a restore only if the layer had three or more parties and one was left. The cluster's audit also goes by the layout of that update alone. |
+
+## A shorter start
+
+No independent reader has seen these yet.
+
+| change | why |
+|---|---|
+| The fixture `last_host` of `test_crowd.py` | A host's place is now its order of arrival, so the 32 others queue up first. The tests that use it are unchanged. |
+| The simulation's `Step` | If a scenario rescales step 1 and all workers keep their sums, only the all-reduce is repeated, as in a real run. It draws no random number for that. |
