@@ -23,6 +23,8 @@ A later batch that needs anything else stops the run with its line: a stand-in n
 
 Both use `cutting/shell.py`: the run of `forward`, the stand-ins, the holding of parts, and the ties. What answers the other layers' calls is not shared.
 Stored runs pin what passes between `CausalLM`'s layers, jobs put layers of their own between them, and its `layers` and `tied` must exist before any batch does. A log would break all three.
+A second look for more to share found none. Of the integration's 2,460 lines, 830 cut the model, and the rest read sources, adapters and exports. What looks alike differs in bits or in stored names: the choice of the list of blocks,
+the seeds of the initial weights, the names of a layer's attributes, and the trial, which for `CausalLM` must run without any weight or batch. A common base class for the layers would save under ten lines.
 For all 204 types, the outlines, names, ties and refusals were compared before and after the move, and for the 184 that run, every layer's outputs too.
 
 ## Initial weights
@@ -62,6 +64,8 @@ Step 1 came after 23 to 27 s, against 10 s, since every block had its own class 
 - **An `autograd.Function` can be seen through.** It gives its results their gradient afterwards, so it is one call.
 - **`torch.utils.checkpoint` can stay.** Its backward pass would call other layers' blocks, so each module within it gets its own instead.
 - The test of memory found that a spot checker's cache did not count frozen weights: 970 MiB at a limit of 700.
+- **The last layer needs no names for its results,** since it sends no log. But a tensor without a gradient counts as a call only by its name, so every model that shifts its labels after the head was refused.
+  That refusal had hidden a `forward` that replaces one of the model's own buffers, which now has a rule of its own.
 
 ## `accumulate`
 
