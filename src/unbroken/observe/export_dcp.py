@@ -4,6 +4,7 @@ The job is needed for the uncut model's names and for its optimizer's groups. On
 """
 
 import gc
+import sys
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
@@ -56,6 +57,7 @@ def _pieces(model: Model, store: Store, step: int) -> Iterator[dict[str, Any]]:
     for layer in range(len(model.job.layers)):
         model.keep(())
         gc.collect()  # An optimizer and its scheduler refer to each other.
+        model.device.release_memory(freed=sys.maxsize)  # The heap's holes would grow to the size of the whole state.
         model.build(layer, at_start=False)
         load_checkpoint(model, store, step)
         for layer_state in model.layer_states.values():
