@@ -226,7 +226,7 @@ The targets of 0.4, each with its figure, its bottleneck and what to try next:
 | GPUs | `--device cuda` passes on the stand-in, with tensors lent from device to device, and has never run on a GPU: all requests for one failed ([cuda.md](cuda.md)). | Unknown without a GPU. | `make test-cuda` on a GPU. |
 | Real pools | Two sites keep 94% of the speed at 20 Mbit/s ([sites.md](sites.md)), and nine hosts keep 90% under churn, but 76% if their memory is full ([newcomers-and-churn.md](newcomers-and-churn.md)), in one run each. Large mixed pools have only been planned. | A full worker has no room for a repair, so its step starts over. A lost site costs a restore. | Have the planner value that room. Join in the middle of a long step. Price transfers between sites. |
 | No restore for one lost host, and cheap faults with a large state | 100 kills and freezes in two stages of two machines gave 13 undone steps and no restore ([earlier-state.md](earlier-state.md)). With 2 GiB, a join stalls for 1.4 to 2.2 s, which with ample memory is worse than the 1.0 s before, and a restore takes 4 to 8 s, where a copy takes 0.4 ([cost-of-a-fault.md](cost-of-a-fault.md#with-a-large-state)). | New pages, and building layers that are then overwritten. A frozen partner in an update is awaited until its eviction. | Read a checkpoint while the layers are built. Undo a tie too. Overlap a GPU's copy to the host with the passes. |
-| The user's own module, and a live run | `Job(model=...)` has the speed of a cut by hand, within the noise of 2%, and starts 5 s later for 16 blocks ([whole-modules.md](whole-modules.md)). `save`, `stop`, `drain`, `evaluate` and several held-out sets work, on up to 12 hosts, and so do [distributed checkpoints](distributed-checkpoints.md). | The first host, and `plan`, run the whole module three times in one process. `CausalLM` has its own trial and its own answers for other layers. | Compare the layers side by side. Give `CausalLM` the log at the next revision of the arithmetic. |
+| The user's own module, and a live run | `Job(model=...)` has the speed of a cut by hand, within the noise of 2%, and starts 5 s later for 16 blocks ([whole-modules.md](whole-modules.md)). `save`, `stop`, `drain`, `evaluate` and several held-out sets work, on up to 12 hosts, and so do [distributed checkpoints](distributed-checkpoints.md). | The first host, and `plan`, run the whole module three times in one process. A spot checker reached 935 MiB at `--memory 750MiB`, with blocks of 35 MB. `CausalLM` has its own trial and its own answers for other layers. | Compare the layers side by side. Give `CausalLM` the log at the next revision of the arithmetic. |
 | A resume with another future | Built for `lr_scheduler`, a `Mixture`'s weights and the evaluation ([another-future.md](another-future.md)). | The first update replays the schedule, for 3 to 6 s a layer state at step 100,000. Only the job file is sliced. | Replay once for all layer states of a kind. Slice other modules and files of settings. |
 | Steady tests | The gate, declared times and `make quick` exist ([steady-tests.md](steady-tests.md)). The three passes in a row, one beside 16 busy processes, have not run. | The failure detector keeps the real clock. | Run `make record` on an idle machine. |
 | src/ below 74,000 lines | 82,700. | The features added far more than they replaced, and hardly a line is dead or repeated. | Decide on [the deletions that cost a feature or a promise](what-could-go.md), and put `CausalLM` wholly on `cutting/`. Lent sums and reading ahead have shown no gain in a whole run: measure them again, and delete what does not pay. |

@@ -1844,6 +1844,7 @@ No independent reader has seen these yet.
 | `verify` after a resume has replaced `lr_scheduler` | For the steps that both schedules have trained, it compares only the weights' hashes, and so does `replay`. Other runs are checked as before. |
 | `verify`'s evaluations | One is due before each step that the history has, where it was due before each step up to the last. A missing step is still reported. After a change of the evaluation, each period is checked by itself, and `--against` compares the last. |
 | `test_a_vote_says_which_rates_came_before_it…`, `test_a_run_resumes_on_another_layout…` | A scheduler's table has one more step, so the first makes its table of ten from nine. The second expects the new message, which counts steps from 1. |
+| `test_kills_change_no_evaluation_and_leave_no_gap` | Its last lines expected another `eval_every` to be refused, which is now allowed. They demand the warning, and the same scores at the new steps. Its faults are unchanged. |
 | `LeavesAGlobal` in `tests/cutting/test_refusals.py` | It is still refused before step 1, now with its cause and at the block's call. |
 | The expected failure for a model's extra state | It passes, as part of `tests/cutting/test_extra_state.py`. |
 | `test_three_parties_save_the_step_before_an_update_that_hangs_on_all[no warning sign]` | It is no longer expected to fail. Its body is unchanged. |

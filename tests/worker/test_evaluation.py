@@ -93,8 +93,9 @@ def test_kills_change_no_evaluation_and_leave_no_gap(tmp_path: Path) -> None:
     log.write_text("\n".join(lines).replace(repr(expected[6][0]), "0.5"))
     result = unbroken("verify", tmp_path / "single", "--against", trial.directory, status=1).output
     assert "lacks the evaluation of step 3" in result and "the evaluation of step 6 differs" in result
-    refusal = unbroken("reference", VARIED, "--dir", tmp_path / "single", *sets(every=2, **given), status=2).errors
-    assert "41 examples every 3 steps in the run" in refusal
+    again = unbroken("reference", VARIED, "--dir", tmp_path / "single", "--json", *sets(every=30, **given))
+    assert "changes the evaluation after step 61" in again.output
+    assert scores(again.events) == {step: expected[step] for step in (0, 30, 60, 61)}
 
 
 def test_a_host_that_was_out_of_touch_shows_the_evaluations_that_it_missed(tmp_path: Path) -> None:
