@@ -44,3 +44,28 @@ In the simulation, killing just those 9 of 100 hosts evicts healthy workers. Eve
 | Appoint half of the relays late in the start | The others would carry twice the handshakes, when the margin is least. |
 
 **What is left:** the first 16 minutes of a run on 500 hosts, and the loss of nearly all hosts.
+
+## What 1,000 workers on one machine showed
+
+`make storm-scale` failed twice, at `232ab491` and `418483c1`, with healthy workers evicted. Other work took a fifth of the machine, and calm steps took 5 to 9 s, where the last run that passed had 3.9 s. The coordinator's log showed three faults of the product.
+
+| what happened | now |
+|---|---|
+| A successor waited 2 s for its core, while 1,000 workers loaded a layout. It then took 13 of its 18 relays for silent, and their hosts had to move. | Its own delay counts as no relay's or watcher's silence. |
+| A plan took 1.7 s, just after the coordinator had told the watchers of a cut that lasted 2 s. Nobody withdrew that, so they evicted four workers. | A large run makes no plan while such a charge stands. |
+| A coordinator that was behind with its reading charged 113 workers with not taking a command, whose answers it had yet to read. | The time for which messages have been unread is taken off, and a turn reads 64 reports where it read up to 512. |
+
+We guessed that each worker's own work on a layout of 1,000 was the cause of the slow loads. Its routes and witnesses took 5.2 ms, and now 1.9 ms, which is little of the 100 ms that a load takes there.
+
+In the simulation, a successor of 100 hosts whose work takes 14 times as long gathers them with no eviction, which is like 1,400 hosts. At 20 times it is behind for good. It then evicts after 11 s, when its excuse of two deadlines has run out.
+Relays that look for a successor 0.5 s sooner made 24 of 300 hosts change their relay instead of 137, but the layout came no sooner, so we left that.
+
+## False alarms on 128 hosts
+
+Two hosts that stalled for 0.5 to 2 s caused 29 layouts in 108 steps, which cost 12%. The patience doubled only with every third false alarm in a minute. From 96 workers on it now doubles with each, for three minutes.
+**The price:** after such alarms, a real freeze is noticed later, and at worst only by its eviction. This has not been measured on those hosts.
+
+## The peer
+
+On cluster-64, with one run of four steps each, PyTorch's ZB-V took 11.8 s a step, its interleaved 1F1B 12.2, DualPipeV 14.8 and 1F1B 15.3.
+On other hosts, ZB-V took 14.4 s with eight stages, and 11.0 s with four. Four stages hold the model as Unbroken's two-way layout does, so that is the peer for the large run.
