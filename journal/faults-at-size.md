@@ -57,7 +57,7 @@ In the simulation, killing just those 9 of 100 hosts evicts healthy workers. Eve
 
 We guessed that each worker's own work on a layout of 1,000 was the cause of the slow loads. Its routes and witnesses took 5.2 ms, and now 1.9 ms, which is little of the 100 ms that a load takes there.
 
-In the simulation, a successor of 100 hosts whose work takes 14 times as long gathers them with no eviction, which is like 1,400 hosts. At 20 times it is behind for good. It then evicts after 11 s, when its excuse of two deadlines has run out.
+In the simulation, a successor of 100 hosts whose work takes 14 times as long gathers them with no eviction, which in computing, but not in packets, is like 1,400 hosts. At 20 times it is behind for good. It then evicts after 11 s, when its excuse of two deadlines has run out.
 Relays that look for a successor 0.5 s sooner made 24 of 300 hosts change their relay instead of 137, but the layout came no sooner, so we left that.
 
 ## False alarms on 128 hosts
