@@ -154,13 +154,11 @@ def test_a_slow_coordinator_is_not_bypassed_and_blames_nobody() -> None:
 
 def test_a_coordinator_that_was_held_up_keeps_its_relays_and_watchers() -> None:
     crowd = _training()
-    leader, until = crowd.leader, crowd.world.now + 2 * DEADLINE
-    table, watchers = leader.dispatcher.relays.table, leader.home.watcher.watchers
-    crowd.core.compute(0.2 * DEADLINE, "a wait for the core")
-    crowd.run.computing = 14
-    while crowd.world.now < until:
-        crowd.wait(0.05)
-        assert leader.dispatcher.relays.table == table and leader.home.watcher.watchers == watchers
+    dispatcher, watchers = crowd.leader.dispatcher, crowd.leader.machine.watchers
+    table, keepers, later = dispatcher.relays.table, set(watchers.keepers), crowd.world.now + 0.4 * DEADLINE
+    dispatcher.tick(later, lambda: later, busy=0.4 * DEADLINE)
+    dispatcher.check_connections(later)
+    assert dispatcher.relays.table == table and watchers.keepers == keepers
 
 
 def test_the_workers_compute_on_until_most_have_found_a_successor() -> None:
