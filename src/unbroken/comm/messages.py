@@ -453,6 +453,8 @@ class Learn(_Message, frozen=True):
     """Bytes of memory that its passes will need. It touches that much in advance, while nobody waits for it."""
     step: int = 0
     """In the first command, the run's step. The learner takes its trial schedulers that far, also in advance."""
+    layout: Layout | None = None
+    """In the first command, the layout that it is likely to join. It makes its gradient buckets for that in advance."""
 
 
 class Agreed(_Message, frozen=True):
@@ -703,6 +705,8 @@ class Vote(_Message, frozen=True, omit_defaults=True):
     """Seconds from the end of its last pass until it had the summed gradients."""
     queued: float = 0.0
     """The part of `busy` for which it waited for a core."""
+    longest_pass: float = 0.0
+    """In seconds."""
     held_out_batches: tuple[tuple[int, int], ...] = ()
     """The number and the hash of each micro-batch that it loaded of the held-out set."""
     data: DataUsed = DataUsed()
