@@ -3,6 +3,8 @@
 from collections.abc import Sequence
 from functools import partial
 from pathlib import Path
+from types import SimpleNamespace
+from typing import Any, cast
 
 import pytest
 import torch
@@ -17,6 +19,7 @@ from unbroken.numerics.model import Model, empty_model
 from unbroken.numerics.reference import build_whole
 from unbroken.numerics.samples import FullSampler
 from unbroken.numerics.step import Step
+from unbroken.worker.replica import BucketSpec, Numerics, Replica
 
 LAYERS = range(3)
 AMPLE = 1 << 28
@@ -107,6 +110,16 @@ def test_gradients_that_are_far_from_the_limits_get_no_spare_sum() -> None:
     model = model_with([2.0**-7] * 2)
     (step := Step(model, [bucket := new_bucket(model)], 1)).keep_spare_sums(AMPLE)
     compute(step, range(2))
+    assert not any(view.spares for view in bucket.views)
+
+
+def test_a_bucket_that_outlives_its_attempt_keeps_no_spare_sum() -> None:
+    model = model_with([2.0**14] * 2)
+    replica = Replica(model, cast(Any, SimpleNamespace(order=model.order)), Numerics())
+    (bucket,) = replica.hold_buckets([BucketSpec(tuple(model.layer_states), keeps_sums=True)])
+    (step := Step(model, [bucket], 1)).keep_spare_sums(AMPLE)
+    assert any(view.spares for view in compute(step, [0]).buckets[0].views)
+    replica.fit_buckets(AMPLE)
     assert not any(view.spares for view in bucket.views)
 
 
