@@ -5,7 +5,7 @@ import random
 import numpy
 import pytest
 
-from unbroken.plan.butterfly import hops, segments, slice_weights, traffic
+from unbroken.plan.butterfly import hops, segments, slice_weights, spared_share, traffic
 
 
 def scattered(members: list[str], hosts: int, sites: int) -> list[dict[str, str]]:
@@ -22,7 +22,7 @@ def test_every_member_gets_each_contribution_once(elements: range, weighted: boo
         members = [f"w{i}" for i in range(count)]
         weights = slice_weights(members, [i * i % 7 for i in range(count)]) if weighted else None
         where = scattered(members, *places) if places else ()
-        ways = {me: hops(members, me, elements, weights, where) for me in members}
+        ways = {me: hops(members, me, elements, weights, where, spared=count % 3 / 4) for me in members}
         held = {me: numpy.random.default_rng(i).integers(2**40, size=elements.stop) for i, me in enumerate(members)}
         heard = {me: {me} for me in members}  # The amax exponents travel along, even with an empty slice.
         total = sum(held.values())[elements.start :]
@@ -93,28 +93,29 @@ def test_the_slowest_member_of_a_row_adds_up_nothing_and_only_its_column_changes
     members, elements = [f"w{i}" for i in range(count)], range(100_000)
 
     def new_peers(me: str) -> set[str]:
-        before, after = (hops(members, me, elements, weights) for weights in (None, _weights(members, 4)))
+        before, after = (hops(members, me, elements, weights, spared=0.5) for weights in (None, _weights(members, 4)))
         peers = [{piece.peer for hop in way for piece in (*hop.gives, *hop.takes)} for way in (before, after)]
         return peers[1] - peers[0]
 
-    (only,) = hops(members, "w0", elements, _weights(members, 4))
+    (only,) = hops(members, "w0", elements, _weights(members, 4), spared=0.5)
     assert not only.takes and sum(piece.stop - piece.start for piece in only.gives) == len(elements)
     column = {piece.peer for piece in hops(members, "w0", elements)[1].gives}
     (successor,) = {me for me in members if new_peers(me)} - column
     assert new_peers(successor) == column and all(new_peers(me) == {successor} for me in column)
 
 
-@pytest.mark.parametrize(("elements", "most"), [(800_000, 2.1), (1_500_000, 1.4), (3_000_000, 1.2)])
+@pytest.mark.parametrize(("elements", "most"), [(800_000, 2.1), (2_200_000, 1.5), (30_000_000, 1.2)])
 def test_the_larger_a_bucket_the_less_its_fast_members_take_over(elements: int, most: float) -> None:
     members = [f"w{i}" for i in range(120)]
-    first_hops = [hops(members, me, range(elements), _weights(members, 4))[0] for me in members]
+    spared = spared_share(len(members), elements)
+    first_hops = [hops(members, me, range(elements), _weights(members, 4), spared=spared)[0] for me in members]
     assert max(len(hop.kept) for hop in first_hops) < most * elements / 10
 
 
 @pytest.mark.parametrize("count", [3, 8, 16, 21])
 def test_a_slow_member_gets_a_smaller_slice_and_keeps_its_peers(count: int) -> None:
     members, elements = [f"w{i}" for i in range(count)], range(100_000)
-    equal, slow = (hops(members, "w0", elements, _weights(members, own), keep_peers=True) for own in (7, 4))
+    equal, slow = (hops(members, "w0", elements, _weights(members, own)) for own in (7, 4))
     assert equal == hops(members, "w0", elements) and 0 < len(slow[-1].kept) < len(equal[-1].kept) / 3
     assert [[p.peer for p in h.gives + h.takes] for h in slow] == [[p.peer for p in h.gives + h.takes] for h in equal]
 

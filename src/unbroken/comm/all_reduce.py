@@ -27,7 +27,7 @@ from unbroken.device.host import memory_hash
 from unbroken.device.interface import default_device
 from unbroken.device.shared_memory import Loan
 from unbroken.numerics.accumulator import Bucket
-from unbroken.plan.butterfly import Hop, Piece, Places, hops, segments, slice_weights
+from unbroken.plan.butterfly import Hop, Piece, Places, hops, segments, slice_weights, spared_share
 
 _HOST = torch.device("cpu")
 _CACHED_ELEMENTS = 1 << 14
@@ -74,7 +74,8 @@ class AllReduce:
         self._checksum = 0
         self._is_nearby = len(set(map(host_of, self.members))) == 1
         ranges = segments(bucket.elements.numel(), len(self.members) * self._is_nearby, default_device().runs_ahead)
-        self._hops = partial(hops, self.members, transport.me, places=places, keep_peers=self._is_nearby)
+        self._hops = partial(hops, self.members, transport.me, places=places)
+        self._spared = 0.0 if self._is_nearby else spared_share(len(self.members), bucket.elements.numel())
         self._segments = [(elements, self._hops(elements)) for elements in ranges]
         """A large bucket is reduced in segments, each a range of its elements with this worker's hops for them."""
 
@@ -82,7 +83,7 @@ class AllReduce:
         """Gives slower members less to sum, which changes `peers`. All must call it alike, between the same steps."""
         if len(self.members) > 1:
             weights = slice_weights(self.members, quotas)
-            self._segments = [(elements, self._hops(elements, weights)) for elements, _ in self._segments]
+            self._segments = [(part, self._hops(part, weights, spared=self._spared)) for part, _ in self._segments]
 
     def peers(self) -> set[str]:
         """The members that this worker exchanges messages with."""

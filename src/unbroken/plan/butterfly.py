@@ -38,8 +38,9 @@ _STEADY_ROWS = 16
 """This many rows grow wider before more are added, so a group of 250 keeps its peers when it loses an eighth."""
 _LEAST_SPARED, _MOST_SPARED = 1 / 8, 1 / 2
 """Where speeds differ, a share of each row between these adds up no slice."""
-_LIGHT_ELEMENTS = 2_000_000
+_LIGHT_ELEMENTS = 3_200_000
 """The others take more for them, up to about this many in all. Beyond that, their bytes cost more than the waits."""
+_FEWEST_TO_SPARE = 8
 _SWAP_FACTOR = 1.35
 """A member takes over a slice if its weight is this many times the owner's. That gives a whole column a new peer."""
 
@@ -79,15 +80,15 @@ def hops(
     elements: range,
     weights: Mapping[str, int] | None = None,
     places: Places = (),
-    keep_peers: bool = False,
+    spared: float = 0.0,
 ) -> list[Hop]:
     """The reduce-scatter of member `me`. After the last hop, its `kept` elements hold the sum over all members.
 
-    `weights` set the sizes of the slices. With several rows they also decide who has one, unless told to `keep_peers`.
+    `weights` set the sizes of the slices. They also choose the `spared` share of each row, which gets none.
     """
     if len(members) == 1:
         return []
-    rows, width = _rows_by_place(members, places) or _rows_by_rank(members, elements, None if keep_peers else weights)
+    rows, width = _rows_by_place(members, places) or _rows_by_rank(members, weights, spared)
     sizes = [sum(weights[row[column]] for row in rows) if weights else 1 for column in range(width)]
     edges = [elements.start + len(elements) * edge // sum(sizes) for edge in accumulate(sizes, initial=0)]
     row = next(row for row in rows if me in row)
@@ -98,16 +99,22 @@ def hops(
         return [Hop(gives, (), range(0))]
     kept = range(edges[column], edges[column + 1])
     takes = tuple(Piece(row[other], kept.start, kept.stop) for other in others)
-    return [Hop(gives, takes, kept), *hops([other[column] for other in rows], me, kept, weights, places, keep_peers)]
+    return [Hop(gives, takes, kept), *hops([other[column] for other in rows], me, kept, weights, places)]
 
 
-def _rows_by_rank(members: Sequence[str], elements: range, weights: Mapping[str, int] | None) -> _Grid:
+def spared_share(members: int, elements: int) -> float:
+    """For `hops`. The other members take on more bytes for them, so a larger bucket spares fewer."""
+    if members < _FEWEST_TO_SPARE:
+        return 0.0
+    return min(max(1 - elements / _LIGHT_ELEMENTS, _LEAST_SPARED), _MOST_SPARED)
+
+
+def _rows_by_rank(members: Sequence[str], weights: Mapping[str, int] | None, spared: float) -> _Grid:
     rows = _dealt(members, _rows(len(members)))
     width = len(rows[-1])
-    if not weights or len(rows) == 1:
+    if not (weights and spared):
         return rows, width
-    spared_share = min(max(1 - len(elements) / _LIGHT_ELEMENTS, _LEAST_SPARED), _MOST_SPARED)
-    width -= int(spared_share * width)
+    width -= int(spared * width)
     return [_slowest_last(row, width, weights) for row in rows], width
 
 

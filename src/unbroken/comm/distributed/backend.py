@@ -137,7 +137,7 @@ class GroupAllReduce(AllReduce):
         groups: HopGroups,
     ) -> None:
         super().__init__(transport, generation, name, members, bucket)
-        self._hops = partial(self._hops, keep_peers=True)  # A process group lasts as long as the layout.
+        self._spared = 0.0  # Its peers must not change, since a process group lasts as long as the layout.
         self._groups = groups
         self._predecessor = ""
         self._has_successor = False
