@@ -20,6 +20,7 @@ import numpy
 import torch
 from numpy.typing import NDArray
 
+from unbroken import trial
 from unbroken.comm import packing
 from unbroken.comm.messages import host_of
 from unbroken.comm.transport import Key, Transport
@@ -72,6 +73,7 @@ class AllReduce:
         self._transport, self._generation = transport, generation
         self._amaxes: list[int] = []
         self._checksum = 0
+        self._arms = []
         self._is_nearby = len(set(map(host_of, self.members))) == 1
         ranges = segments(bucket.elements.numel(), len(self.members) * self._is_nearby, default_device().runs_ahead)
         self._hops = partial(hops, self.members, transport.me, places=places)
@@ -83,13 +85,17 @@ class AllReduce:
         if len(self.members) > 1:
             weights = slice_weights(self.members, quotas)
             self._segments = [(elements, self._hops(elements, weights)) for elements, _ in self._segments]
+            if "spare" in trial.NAMES:
+                self._arms = [[(e, self._hops(e, weights, **o)) for e, _ in self._segments] for o in ({"keep_peers": True}, {}, {"share": 0.5})]
 
     def peers(self) -> set[str]:
         """The members that this worker exchanges messages with."""
-        return {piece.peer for hop in self._segments[0][1] for piece in (*hop.gives, *hop.takes)}
+        return {piece.peer for one in self._arms or [self._segments] for hop in one[0][1] for piece in (*hop.gives, *hop.takes)}
 
     def run(self, seq: int) -> Iterator[Key]:
         """When the generator ends, the bucket has the totals. `seq` tells this run's messages from earlier ones."""
+        if self._arms:
+            self._segments = self._arms[trial.arm('spare', 3)]
         self._amaxes, self._checksum = self.bucket.local_amaxes(), self.bucket.added_checksum()
         yield from self._sum(seq)
         self.bucket.settle(self._amaxes)

@@ -76,6 +76,7 @@ def hops(
     weights: Mapping[str, int] | None = None,
     places: Places = (),
     keep_peers: bool = False,
+    share: float = _SPARED_SHARE,
 ) -> list[Hop]:
     """The reduce-scatter of member `me`. After the last hop, its `kept` elements hold the sum over all members.
 
@@ -85,7 +86,7 @@ def hops(
         return []
     rows, width = _arrange(members, places)
     if weights and len(rows) > 1 and not keep_peers:
-        width -= int(_SPARED_SHARE * width)
+        width -= int(share * width)
         rows = [_slowest_last(row, width, weights) for row in rows]
     sizes = [sum(weights[row[column]] for row in rows) if weights else 1 for column in range(width)]
     edges = [elements.start + len(elements) * edge // sum(sizes) for edge in accumulate(sizes, initial=0)]

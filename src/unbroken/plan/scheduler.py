@@ -19,6 +19,7 @@ import math
 from collections import defaultdict, deque
 from collections.abc import Collection, Container, Iterable
 
+from unbroken import trial
 from unbroken.plan.layout import Layout, Routes
 from unbroken.plan.schedule import TRAITS, Pass, PassKind
 
@@ -49,6 +50,7 @@ class PassScheduler:
         self._forwards_first = TRAITS[layout.schedule].forwards_first
         self._chunk_count, self._pipelines = len(layout.chunks), layout.pipelines
         self._deferred = deque(deferred)
+        self._late = 1000 * trial.arm('prio', default=0)
         self._offloaded: list[Pass] = []
         """The forward passes of micro-batches that peer replicas have offloaded to this worker."""
         self._offloaded_backward: Pass | None = None
@@ -184,4 +186,4 @@ class PassScheduler:
         """
         forward = pass_.kind == FORWARD and pass_ not in self._offloaded
         depth = pass_.chunk if forward else 2 * self._chunk_count - pass_.chunk
-        return pass_.micro_batch / self._pipelines + depth
+        return pass_.micro_batch / self._pipelines + depth + forward * self._late
