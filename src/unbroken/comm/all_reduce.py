@@ -85,6 +85,8 @@ class AllReduce:
         if len(self.members) > 1:
             weights = slice_weights(self.members, quotas)
             self._segments = [(elements, self._hops(elements, weights)) for elements, _ in self._segments]
+            if "row" in trial.NAMES:
+                self._arms = [[(e, self._hops(e, weights, **o)) for e, _ in self._segments] for o in ({}, {"share": 0.3})]
             if "spare" in trial.NAMES:
                 self._arms = [[(e, self._hops(e, weights, **o)) for e, _ in self._segments] for o in ({"keep_peers": True}, {}, {"share": 0.5})]
 
@@ -95,7 +97,7 @@ class AllReduce:
     def run(self, seq: int) -> Iterator[Key]:
         """When the generator ends, the bucket has the totals. `seq` tells this run's messages from earlier ones."""
         if self._arms:
-            self._segments = self._arms[trial.arm('spare', 3)]
+            self._segments = self._arms[trial.arm('spare', 3) if len(self._arms) == 3 else trial.arm('row')]
         self._amaxes, self._checksum = self.bucket.local_amaxes(), self.bucket.added_checksum()
         yield from self._sum(seq)
         self.bucket.settle(self._amaxes)

@@ -85,7 +85,7 @@ def hops(
     if len(members) == 1:
         return []
     rows, width = _arrange(members, places)
-    if weights and len(rows) > 1 and not keep_peers:
+    if weights and (len(rows) > 1 or share == 0.3) and not keep_peers:
         width -= int(share * width)
         rows = [_slowest_last(row, width, weights) for row in rows]
     sizes = [sum(weights[row[column]] for row in rows) if weights else 1 for column in range(width)]
