@@ -88,7 +88,7 @@ class AllReduce:
             if "row" in trial.NAMES:
                 self._arms = [[(e, self._hops(e, weights, **o)) for e, _ in self._segments] for o in ({}, {"share": 0.3})]
             if "spare" in trial.NAMES:
-                self._arms = [[(e, self._hops(e, weights, **o)) for e, _ in self._segments] for o in ({"keep_peers": True}, {}, {"share": 0.5})]
+                self._arms = [[(e, self._hops(e, weights, **o)) for e, _ in self._segments] for o in ({"keep_peers": True}, {"share": 0.5}, {"share": 0.7})]
 
     def peers(self) -> set[str]:
         """The members that this worker exchanges messages with."""
