@@ -85,19 +85,16 @@ class AllReduce:
         if len(self.members) > 1:
             weights = slice_weights(self.members, quotas)
             self._segments = [(elements, self._hops(elements, weights)) for elements, _ in self._segments]
-            if "row" in trial.NAMES:
-                self._arms = [[(e, self._hops(e, weights, **o)) for e, _ in self._segments] for o in ({}, {"share": 0.3})]
-            if "spare" in trial.NAMES:
-                self._arms = [[(e, self._hops(e, weights, **o)) for e, _ in self._segments] for o in ({"keep_peers": True}, {"share": 0.5}, {"share": 0.7})]
+            self._arms = [[(e, self._hops(e, weights, row=o)) for e, _ in self._segments] for o in (False, True)]
 
     def peers(self) -> set[str]:
         """The members that this worker exchanges messages with."""
-        return {piece.peer for one in self._arms or [self._segments] for hop in one[0][1] for piece in (*hop.gives, *hop.takes)}
+        return {piece.peer for hop in self._segments[0][1] for piece in (*hop.gives, *hop.takes)}
 
     def run(self, seq: int) -> Iterator[Key]:
         """When the generator ends, the bucket has the totals. `seq` tells this run's messages from earlier ones."""
         if self._arms:
-            self._segments = self._arms[trial.arm('spare', 3) if len(self._arms) == 3 else trial.arm('row')]
+            self._segments = self._arms[trial.arm('row', default=0)]
         self._amaxes, self._checksum = self.bucket.local_amaxes(), self.bucket.added_checksum()
         yield from self._sum(seq)
         self.bucket.settle(self._amaxes)

@@ -80,7 +80,7 @@ def hops(
     weights: Mapping[str, int] | None = None,
     places: Places = (),
     keep_peers: bool = False,
-    share: float = _SPARED_SHARE,
+    row: bool = False,
 ) -> list[Hop]:
     """The reduce-scatter of member `me`. After the last hop, its `kept` elements hold the sum over all members.
 
@@ -89,6 +89,9 @@ def hops(
     if len(members) == 1:
         return []
     rows, width = _rows_by_place(members, places) or _rows_by_rank(members, elements, None if keep_peers else weights)
+    if row and weights and len(rows) == 1:
+        width -= int(0.3 * width)
+        rows = [_slowest_last(rows[0], width, weights)]
     sizes = [sum(weights[row[column]] for row in rows) if weights else 1 for column in range(width)]
     edges = [elements.start + len(elements) * edge // sum(sizes) for edge in accumulate(sizes, initial=0)]
     row = next(row for row in rows if me in row)

@@ -351,19 +351,6 @@ class Planner:
         cost_model, objective = self._cost_model(workers), self._objective(workers, previous)
         adapted = self._placement.adapt(previous, workers) if previous else None
         finalists = [adapted] if adapted and objective(adapted) < math.inf else []
-        if (forced := __import__("os").environ.get("FORCED")) and len(workers) >= 48:
-            blocks, sizes = ([*map(int, part.split(","))] for part in forced.split("/"))
-            cuts = [0, *(numpy.cumsum(blocks) + 1).tolist()]
-            cuts[-1] += 1
-            for k in range(sum(sizes) - len(workers)):
-                sizes[-1 - k % len(sizes)] -= 1
-            fastest = sorted(workers, key=lambda worker: -worker.speed)
-            one = self._placement.place([fastest], self._objective(workers, None), {}, cuts, sizes)
-            edges = [0, *numpy.cumsum(sizes).tolist()]
-            one = CandidateLayout(cuts, [CandidateGroup(sorted(fastest[a:b], key=lambda w: w.id), self._micro_batches) for a, b in zip(edges, edges[1:])])
-            same = [c for c in finalists if c.cuts == one.cuts and [g.size for g in c.dp_groups] == sizes]
-            best = min([*same, one], key=objective)
-            return _Option(objective(best), best)
         if not (finalists and keep_shape):
             guesses = [*self._guesses.all(workers, cost_model, objective, ranks_in(previous))]
             best = min(guesses, key=objective, default=None)
