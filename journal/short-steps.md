@@ -62,3 +62,52 @@ One run of each, with 14 to 18 timed steps and the same hashes. A run's mean is 
 | two-way, 6 groups | 25 | 1,165 | 2.02 |
 
 On cluster-64, PyTorch's schedules with eight stages got 49.5% (ZB-V), 47.9% (interleaved), 39.5% (DualPipeV) and 38.2% (1F1B), in one run each of four timed steps.
+
+## A model of the step
+
+`benchmarks/short_step_model.cpp` at commit `0740a830` replays the 64 hosts' pass times, and pays for each message of the all-reduce. Its offloading knows all queues for free, and it has no in-flight limits.
+It gives 2,065 ms for the planner's layout, where the hosts took 1,990. Each row is the mean of 1,000 steps with the same random draws.
+
+| each by itself | a step, % | built? |
+|---|---|---|
+| (hosts whose speeds never change; an all-reduce that costs nothing) | (-14.7; -11.9) | |
+| (no offloading; no deferred weight gradients) | (+15; +10) | |
+| every byte of the all-reduce a fifth cheaper, which is about bare UDP | -2.7 | no: firewalls, and our own congestion control |
+| the last two members hand their slices to the first, decided during the step at no cost | -1.8 | no: it needs a message from each member to each, and waits on many keys |
+| backward passes first | -0.9 | no: see below. It costs cluster-64 3 to 5% |
+| weight gradients that yield after each layer | -0.7 | no |
+| a peer recomputes a late worker's deferred weight gradients | -0.7 | no |
+| an offloaded result goes straight to the next stage | -0.6 | no |
+| **those last five together** | **-4.4** | |
+| the last member adds up first, and two peers pass its totals on | +0.2 | no |
+| quotas that count the all-reduce; each worker's micro-batches evenly spaced | 0.0; +0.2 | no |
+| the best layout of a search, if the planner knew each host's mean speed | -3 | no |
+| the same layouts, with speeds as uncertain as the preflight's | -0.3 to +1.9 | |
+
+For two-way pipelines, giving the inner groups more workers gains 1%. That was built twice, and ours (`1ea7d0d1`) was reverted in favour of [the other](work-stealing.md). Smaller chunks on the way down gain 1% in this model, and nothing on 497 modelled hosts.
+
+## What we built
+
+**The slow members of a row add up nothing** (`plan/butterfly.py`). On 497 hosts, the all-reduce's own work took a worker with half the usual quota 360 ms in the median, and one with the usual quota 96.
+So it grows much faster than a host's passes do, and the quotas say who will be slow. Such a member now only sends its sums and receives the totals.
+A member with a slice is swapped for one without only if that is clearly faster, since a whole column then gets a new peer. By the quotas of that run, a worker gets one to three new peers in a step, and has 12 in the all-reduce where it had 20.
+The others take on more bytes, so the share that is spared falls from a half to an eighth as the bucket grows. **That rule rests on two sizes,** 0.8 and 2.2 million elements. Rows that are hosts or sites, and `--exchange torch`, spare nobody.
+
+**The weights and the data are checked while the all-reduce waits** (`worker/train_step.py`). That check took 6 to 11 ms in the median, but up to 120 ms on the last voter. It still follows the last pass, and the update still checks the state again.
+
+The commits `0dc5ae29` and `7f344c38` switched the rules from step to step. Steps with a new layout are left out, and each figure is a regression's, with its standard error. All runs passed `verify`.
+Every arm had the connections of all arms, so **the cost of changing peers is not in these figures.**
+
+| ms | 128 hosts, 51 steps | the same hosts, 52 steps | short-64 on other hosts, 138 steps |
+|---|---|---|---|
+| *as before: the step; from the last pass to the last vote* | 3,030; 487 | 3,080; 489 | 2,350; 188 |
+| a quarter spared | -36 (82); -49 (41) | | |
+| **half spared** | -133 (82); **-147 (41)** | -122 (134); **-154 (42)** | |
+| 70% spared | | -234 (134); -130 (42) | |
+| **30% of a single row spared** | | | **-64 (30)**; -5 (6) |
+| the early check | -131 (67); -67 (34) | +203 (112); +8 (35) | -15 (30); -6 (6) |
+| the same, from the last totals to the last vote | -29 (17) | -56 (18) | -11 (5) |
+| backward passes first | | | +31 (30); -6 (6) |
+
+The 128 hosts were one two-way group, with cluster-1000's work for each worker. On short-64 the gain came before the last pass, probably because a slow host's passes are no longer interrupted by its peers' slices. It was measured once.
+The early check shortens what it should, but delays a member that adds up, so **its gain in a whole step is not resolved.**

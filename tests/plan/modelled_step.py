@@ -193,9 +193,9 @@ class Host:
 
     def _all_reduce(self, chunk: int) -> Reduction:
         members, quotas = self._step.layout.dp_groups[self.stage], self._step.layout.quotas[self.stage]
-        hops = butterfly.hops(
-            members, self.me, range(self._parameters(chunk)), butterfly.slice_weights(members, quotas)
-        )
+        elements, weights = self._parameters(chunk), butterfly.slice_weights(members, quotas)
+        spared = butterfly.spared_share(len(members), elements)
+        hops = butterfly.hops(members, self.me, range(elements), weights, spared=spared)
         for depth, hop in enumerate(hops):
             yield from self._exchange(("in", chunk, depth), hop.gives, hop.takes, butterfly.PACKED_SUM_BYTES)
         for depth, hop in reversed(list(enumerate(hops))):
