@@ -222,7 +222,7 @@ The targets of 0.4, each with its figure, its bottleneck and what to try next:
 | 70% of the ideal on cluster-512 | 63% in one run on 497 hosts, two-way, and 50% with cluster-1000's work for each worker ([where-the-time-goes.md](where-the-time-goes.md#the-second-table)). A replay of those hosts gives the later changes 66% and 54% ([work-stealing.md](work-stealing.md)). | Passes take 1.3 s a step more than the ideal, through packets and Python with cold caches. The last worker ends 0.7 s after the median, of which better stealing could gain 0.2. | Fewer messages, or a transport without Python. Leave out a host that is suspected again and again, by what it is worth to a run of that size. |
 | 1.4 times `bbf2f81a` on llama-12, and 1.2 on local-12 | 1.34 to 1.42, and 1.06 to 1.43. Over torchft: 1.02 to 1.15, and 0.82 to 1.32 ([where-the-time-goes.md](where-the-time-goes.md#on-one-machine)). local-30 and SmolLM2 were not run. | The passes, and the 459 ms that follow the last. A second layout in some runs costs time and memory. | Measure the ideal for longer, and the guards' cost in more pairs. Find the cause of the second layout. |
 | Step 1 within 1.2 times the peer's | 1.3 to 2.0 times torchft's ([a-shorter-start.md](a-shorter-start.md)). A resume was not timed on a quiet machine. | The survey and then the last layer's checks, in turn. Some jobs compute step 1 twice. | Register and plan a run from the survey alone, so that the probes can overlap step 1. |
-| A shorter all-reduce, and cheaper packets | On llama-12 its work fell from 206 to 125 ms, which whole runs do not resolve ([lent-sums.md](lent-sums.md)). Pings cost about 1.2% less. The tail on many hosts is as it was ([reduce-tail.md](reduce-tail.md)). | On one machine, the wait for the last member. On many, hosts that the hypervisor stalls, and 13 ms a megabyte. | Decide a step without waiting for every replica's totals. |
+| A shorter all-reduce, and short steps | With its slow members spared, the tail on 128 hosts fell from 490 to 340 ms. short-64 runs 1.01 to 1.11 times as fast as at `79db420e`, where it got 43% on slow hosts against a limit of 77% ([short-steps.md](short-steps.md)). | Hosts whose speed changes within a step, and 15 to 20 ms of a core for each megabyte. Every design left is worth 2% or less in a model. | Race the spared share on cluster-64 and with large buckets. Hand over a late member's slice during the step. |
 | GPUs | `--device cuda` passes on the stand-in, with tensors lent from device to device, and has never run on a GPU: all requests for one failed ([cuda.md](cuda.md)). | Unknown without a GPU. | `make test-cuda` on a GPU. |
 | Real pools | Two sites keep 94% of the speed at 20 Mbit/s ([sites.md](sites.md)), and nine hosts keep 90% under churn, but 76% if their memory is full ([newcomers-and-churn.md](newcomers-and-churn.md)), in one run each. Large mixed pools have only been planned. | A full worker has no room for a repair, so its step starts over. A lost site costs a restore. | Have the planner value that room. Join in the middle of a long step. Price transfers between sites. |
 | No restore for one lost host, and cheap faults with a large state | 100 kills and freezes in two stages of two machines gave 13 undone steps and no restore ([earlier-state.md](earlier-state.md)). With 2 GiB, a join stalls for 1.4 to 2.2 s, which with ample memory is worse than the 1.0 s before, and a restore takes 4 to 8 s, where a copy takes 0.4 ([cost-of-a-fault.md](cost-of-a-fault.md#with-a-large-state)). | New pages, and building layers that are then overwritten. A frozen partner in an update is awaited until its eviction. | Read a checkpoint while the layers are built. Undo a tie too. Overlap a GPU's copy to the host with the passes. |

@@ -111,3 +111,32 @@ Every arm had the connections of all arms, so **the cost of changing peers is no
 
 The 128 hosts were one two-way group, with cluster-1000's work for each worker. On short-64 the gain came before the last pass, probably because a slow host's passes are no longer interrupted by its peers' slices. It was measured once.
 The early check shortens what it should, but delays a member that adds up, so **its gain in a whole step is not resolved.**
+
+## Whole runs
+
+short-64 on 64 hosts, with 12 timed steps each, in the order old, new, new, old, old, new. All passed `verify`, with the same hashes. The new commit has [work stealing](work-stealing.md) too, so **the ratio is not this work's alone.** No ideal was measured.
+
+| tokens a second | | | |
+|---|---|---|---|
+| `79db420e` | 23,266 | 21,523 | 22,373 |
+| `7e435e89` | 23,550 | 23,927 | 23,811 |
+| ratio | 1.01 | 1.11 | 1.06 |
+
+The old commit's runs had two or three layouts, and the new one's had one. cluster-64, whose groups of 16 now spare half of their members, was not raced.
+
+## What stands in the way
+
+**short-64 stays far from its limit,** near 45% on slow hosts against 77%. No single cause is left that a design of ours removes.
+
+- **Hosts whose speed changes within a step** cost 15% of it. A backward pass must run where its forward pass ran, and by 600 ms most forward passes have run.
+- **The all-reduce's bytes** cost 12%. They are [within 8% of the best lossless code](packing.md), and more stages trade them for activations and a longer fill.
+- **The fill and the drain,** with quotas of six micro-batches that cannot be split, cost most of the rest.
+
+Only a step that begins before the last one is decided would hide these. That needs an update that can be undone, since clipping takes the whole gradient's norm.
+
+## Wrong guesses
+
+- That the planner chose too few stages. Four very different layouts were within 8%, and its own was the best.
+- That a search had found layouts 4% better. The model had sorted the hosts by speeds that no planner knows at the start.
+- That the last voter waits for its spot check. It did in one of eight traced steps. Usually it was hashing its weights.
+- That a spared member matters only in large groups. Our model, in which a slow host's messages cost in proportion, gave a single row nothing.
