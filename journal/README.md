@@ -135,6 +135,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [starting.md](starting.md) | Shortening the time from the command to the first layout. |
 | [a-shorter-start.md](a-shorter-start.md) | Why returning hosts repeated the checks, what now overlaps, and why step 1 was computed twice. |
 | [spare-sums.md](spare-sums.md) | Step 1 also sums at the likely scales, and so is computed once. |
+| [starting-side-by-side.md](starting-side-by-side.md) | The survey runs in lanes, slow hosts take over a verdict, and the fastest go first. |
 | [like-for-like.md](like-for-like.md) | Our published figures were unfair: the baselines lacked our GEMM, and torchft had lost some of its replica groups. |
 | [zeros-in-gradients.md](zeros-in-gradients.md) | The GEMM skips the gradients of padded tokens, with the same bits. |
 
@@ -221,12 +222,12 @@ The targets of 0.4, each with its figure, its bottleneck and what to try next:
 | A failover in 2 s, an eighth of the hosts in 3 s, and 97% through ten faults | 0.9 and about 4 s; 1.8 s; **91%.** Workers compute on through a join ([computing-on.md](computing-on.md)). | A trial of a new layout dies with its coordinator, which cost a fifth of that loss. A successor needs 3 ms for each host. If nearly all relays die at once, healthy workers are evicted. | Let a successor inherit the measured step time of the last layout. Then have only watchers send it their tables. |
 | 70% of the ideal on cluster-512 | 63% in one run on 497 hosts, two-way, and 50% with cluster-1000's work for each worker ([where-the-time-goes.md](where-the-time-goes.md#the-second-table)). A replay of those hosts gives the later changes 66% and 54% ([work-stealing.md](work-stealing.md)). | Passes take 1.3 s a step more than the ideal, through packets and Python with cold caches. The last worker ends 0.7 s after the median, of which better stealing could gain 0.2. | Fewer messages, or a transport without Python. Leave out a host that is suspected again and again, by what it is worth to a run of that size. |
 | 1.4 times `bbf2f81a` on llama-12, and 1.2 on local-12 | 1.34 to 1.42, and 1.06 to 1.43. Over torchft: 1.02 to 1.15, and 0.82 to 1.32 ([where-the-time-goes.md](where-the-time-goes.md#on-one-machine)). local-30 and SmolLM2 were not run. | The passes, and the 459 ms that follow the last. A second layout in some runs costs time and memory. | Measure the ideal for longer, and the guards' cost in more pairs. Find the cause of the second layout. |
-| Step 1 within 1.2 times the peer's | 1.3 to 2.0 times torchft's ([a-shorter-start.md](a-shorter-start.md)). A resume was not timed on a quiet machine. | The survey and then the last layer's checks, in turn. Some jobs compute step 1 twice. | Register and plan a run from the survey alone, so that the probes can overlap step 1. |
+| Step 1 within 1.2 times the peer's | Over torchrun: 1.24 to 1.36 on llama-12, 1.24 to 1.44 for a module, 0.7 to 0.9 on local-12, and about 2 on one core. Resumes on several cores take 1.0 to 1.3 times as long ([starting-side-by-side.md](starting-side-by-side.md)). | The last layer's probe and the plain loop, 3 to 5 s after the survey. Each build of a module's layer records the whole model. | Let workers build and compute before the run is registered. Record a module only once in a process. Time SmolLM2. |
 | A shorter all-reduce, and short steps | With its slow members spared, the tail on 128 hosts fell from 490 to 340 ms. short-64 runs 1.01 to 1.11 times as fast as at `79db420e`, where it got 43% on slow hosts against a limit of 77% ([short-steps.md](short-steps.md)). | Hosts whose speed changes within a step, and 15 to 20 ms of a core for each megabyte. Every design left is worth 2% or less in a model. | Race the spared share on cluster-64 and with large buckets. Hand over a late member's slice during the step. |
 | GPUs | `--device cuda` passes on the stand-in, with tensors lent from device to device, and has never run on a GPU: all requests for one failed ([cuda.md](cuda.md)). | Unknown without a GPU. | `make test-cuda` on a GPU. |
 | Real pools | Two sites keep 94% of the speed at 20 Mbit/s ([sites.md](sites.md)), and nine hosts keep 90% under churn, but 76% if their memory is full ([newcomers-and-churn.md](newcomers-and-churn.md)), in one run each. Large mixed pools have only been planned. | A full worker has no room for a repair, so its step starts over. A lost site costs a restore. | Have the planner value that room. Join in the middle of a long step. Price transfers between sites. |
 | No restore for one lost host, and cheap faults with a large state | 100 kills and freezes in two stages of two machines gave 13 undone steps and no restore ([earlier-state.md](earlier-state.md)). With 2 GiB, a join stalls for 1.4 to 2.2 s, which with ample memory is worse than the 1.0 s before, and a restore takes 4 to 8 s, where a copy takes 0.4 ([cost-of-a-fault.md](cost-of-a-fault.md#with-a-large-state)). | New pages, and building layers that are then overwritten. A frozen partner in an update is awaited until its eviction. | Read a checkpoint while the layers are built. Undo a tie too. Overlap a GPU's copy to the host with the passes. |
-| The user's own module, and a live run | `Job(model=...)` has the speed of a cut by hand, within the noise of 2%, and starts 5 s later for 16 blocks ([whole-modules.md](whole-modules.md)). `save`, `stop`, `drain`, `evaluate` and several held-out sets work, on up to 12 hosts, and so do [distributed checkpoints](distributed-checkpoints.md). | The first host, and `plan`, run the whole module three times in one process. `CausalLM` has its own trial and its own answers for other layers. | Compare the layers side by side. Give `CausalLM` the log at the next revision of the arithmetic. |
+| The user's own module, and a live run | `Job(model=...)` has the speed of a cut by hand, within the noise of 2%, and starts 5 s later for 16 blocks ([whole-modules.md](whole-modules.md)). `save`, `stop`, `drain`, `evaluate` and several held-out sets work, on up to 12 hosts, and so do [distributed checkpoints](distributed-checkpoints.md). | The first host, and `plan`, run the whole module three times in one process. A spot checker reached 935 MiB at `--memory 750MiB`, with blocks of 35 MB. `CausalLM` has its own trial and its own answers for other layers. | Compare the layers side by side. Give `CausalLM` the log at the next revision of the arithmetic. |
 | A resume with another future | Built for `lr_scheduler`, a `Mixture`'s weights and the evaluation ([another-future.md](another-future.md)). | The first update replays the schedule, for 3 to 6 s a layer state at step 100,000. Only the job file is sliced. | Replay once for all layer states of a kind. Slice other modules and files of settings. |
 | Steady tests | The gate, declared times and `make quick` exist ([steady-tests.md](steady-tests.md)). The three passes in a row, one beside 16 busy processes, have not run. | The failure detector keeps the real clock. | Run `make record` on an idle machine. |
 | src/ below 74,000 lines | 82,700. | The features added far more than they replaced, and hardly a line is dead or repeated. | Decide on [the deletions that cost a feature or a promise](what-could-go.md), and put `CausalLM` wholly on `cutting/`. Lent sums and reading ahead have shown no gain in a whole run: measure them again, and delete what does not pay. |
