@@ -34,7 +34,10 @@ The checksums of the all-reduce cover the sum that was moved in, and a spot chec
 ## What still computes twice
 
 - Workers without room for a repair, since their all-reduce overwrites their own sums. GPUs, since a pass would wait for its first gradient. `--checks all`.
-- A tied weight in two stages, if only one of its uses has large gradients.
+- A tied weight in two stages, if only one of its uses has large gradients, and workers with little spare memory.
+  SmolLM2 did compute twice when it was forced into two one-way stages with `--memory 3500MiB`. We did not find out which of the two was the cause.
 - Later steps. A LoRA's first matrices get their first gradient in step 2, when the optimizer's state has taken its memory.
 
+SmolLM2 with 48 micro-batches, on three workers in the planner's layout, ran its passes once in 95 s of a busy machine, and had its step 2 s later. Its hash was that of the run that computed twice.
+With 6 micro-batches it had the hash of `bbf2f81a`'s reference, and so had the main job's model.
 With the main job's model, one worker and two micro-batches, the second round took 0.06 s where the passes had taken 2.7. On many hosts it is one more all-reduce and vote, which we expect to take 1.5 s.
