@@ -93,7 +93,8 @@ So it grows much faster than a host's passes do, and the quotas say who will be 
 A member with a slice is swapped for one without only if that is clearly faster, since a whole column then gets a new peer. By the quotas of that run, a worker gets one to three new peers in a step, and has 12 in the all-reduce where it had 20.
 The others take on more bytes, so the share that is spared falls from a half to an eighth as the bucket grows. **That rule rests on two sizes,** 0.8 and 2.2 million elements. Rows that are hosts or sites, and `--exchange torch`, spare nobody.
 
-**The weights and the data are checked while the all-reduce waits** (`worker/train_step.py`). That check took 6 to 11 ms in the median, but up to 120 ms on the last voter. It still follows the last pass, and the update still checks the state again.
+**Checking the weights and the data while the all-reduce waits** was built (`af673ccf`), and reverted. That check takes 6 to 11 ms in the median, but up to 120 ms on the last voter.
+Its gain in a whole step was not resolved. And a corrupt worker then reported itself before the point at which a test of repairs kills it, so that test failed.
 
 The commits `0dc5ae29` and `7f344c38` switched the rules from step to step. Steps with a new layout are left out, and each figure is a regression's, with its standard error. All runs passed `verify`.
 Every arm had the connections of all arms, so **the cost of changing peers is not in these figures.**
@@ -110,11 +111,11 @@ Every arm had the connections of all arms, so **the cost of changing peers is no
 | backward passes first | | | +31 (30); -6 (6) |
 
 The 128 hosts were one two-way group, with cluster-1000's work for each worker. On short-64 the gain came before the last pass, probably because a slow host's passes are no longer interrupted by its peers' slices. It was measured once.
-The early check shortens what it should, but delays a member that adds up, so **its gain in a whole step is not resolved.**
+The early check shortens what it should, but delays a member that adds up, and so gains under 1% at best.
 
 ## Whole runs
 
-short-64 on 64 hosts, with 12 timed steps each, in the order old, new, new, old, old, new. All passed `verify`, with the same hashes. The new commit has [work stealing](work-stealing.md) too, so **the ratio is not this work's alone.** No ideal was measured.
+short-64 on 64 hosts, with 12 timed steps each, in the order old, new, new, old, old, new. All passed `verify`, with the same hashes. The new commit has the early check and [work stealing](work-stealing.md) too, so **the ratio is not this work's alone.** No ideal was measured.
 
 | tokens a second | | | |
 |---|---|---|---|
@@ -130,6 +131,8 @@ The old commit's runs had two or three layouts, and the new one's had one. clust
 
 - **Hosts whose speed changes within a step** cost 15% of it. A backward pass must run where its forward pass ran, and by 600 ms most forward passes have run.
 - **The all-reduce's bytes** cost 12%. They are [within 8% of the best lossless code](packing.md), and more stages trade them for activations and a longer fill.
+  Our own code is under a tenth of their price. Over loopback, on a busy machine, a message of floats takes both ends together 0.11 ms of processor time, and 1.2 ms more for each megabyte. Plain TCP takes 0.01 and 0.17.
+  On the real hosts a megabyte takes 15 to 20 ms, in the tunnel, the kernel and the hypervisor. Half of the packets carry no tensor: they are acknowledgements, pings and heartbeats.
 - **The fill and the drain,** with quotas of six micro-batches that cannot be split, cost most of the rest.
 
 Only a step that begins before the last one is decided would hide these. That needs an update that can be undone, since clipping takes the whole gradient's norm.
