@@ -1860,3 +1860,13 @@ No independent reader has seen these yet.
 |---|---|
 | The fixture `last_host` of `test_crowd.py` | A host's place is now its order of arrival, so the 32 others queue up first. The tests that use it are unchanged. |
 | The simulation's `Step` | If a scenario rescales step 1 and all workers keep their sums, only the all-reduce is repeated, as in a real run. It draws no random number for that. |
+
+## Slow members of the all-reduce
+
+No independent reader has seen these yet.
+
+| change | why |
+|---|---|
+| `tests/simulation/test_slow_members.py` is new | A slice changes hands within a layout. Then its new owner is cut off from a new peer, or dies. |
+| `test_every_member_gets_each_contribution_once` | With weights, two thirds of its group sizes now spare a quarter or half of each row. |
+| `tests/plan/modelled_step.py` | It spares slow members, as the real all-reduce does. No limit of its tests has changed. |

@@ -48,3 +48,13 @@ def test_a_cut_between_the_new_peers_is_found_within_the_deadline(seed: int) -> 
     script.cut([successor.name], [new_peer.name])
     script.until(script.evicted, within=DEADLINE)
     assert script.evicted() <= {successor.name, new_peer.name}
+
+
+@pytest.mark.parametrize("seconds", [0.1, 0.5, 0.9])
+def test_the_run_goes_on_from_its_state_if_the_slice_s_new_owner_dies(seconds: float) -> None:
+    script, successor, _ = _with_a_slow_worker(0)
+    script.declare("kill_host")
+    script.wait(seconds)
+    next(host for host in script.run.hosts if successor in host.workers).kill()
+    script.finish()
+    assert script.evicted() == {successor.name} and not script.events(events.Restored)
