@@ -21,6 +21,7 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 | [The upgrade from 0.2 dropped what etcd remembered of a run](upgrade-drops-etcd-s-memory.md) | fixed |
 | [Hosts that were stopped in turn during a long update saved nothing](stuck-stage-does-not-join-a-stop.md) | fixed |
 | [A stop saves nothing during the first update that stalls on most of a stage's holders](first-stall-of-all-holders-saves-nothing.md) | fixed |
+| [A stop in a stalled update saves nothing if a holder is lost too](lost-share-in-a-stalled-update.md) | **open** |
 | [A stop just after a tie saves nothing, if the coordinator has seen the tie](tie-drops-the-earlier-step.md) | **open** |
 | [Without room in `TMPDIR` or in memory, a stop in a long update saves nothing](long-update-without-room-in-tmpdir.md) | **open** |
 | [A `--retract` to a damaged checkpoint was no longer taken back](failed-retract-is-not-taken-back.md) | fixed |

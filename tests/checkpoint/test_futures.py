@@ -6,13 +6,16 @@ from pathlib import Path
 
 import numpy
 import pytest
+from msgspec.structs import replace
 
 from tests.support.fault_trial import Trial, pids
 from tests.support.harness import JOBS, Command, sets, unbroken
 from tests.support.servers import EtcdCluster
 from unbroken.checkpoint import catalog
 from unbroken.checkpoint.records import checked_json
+from unbroken.checkpoint.records.logs import Evidence, read_evidence
 from unbroken.checkpoint.store import open_store
+from unbroken.observe.promises import Promise
 from unbroken.observe.verify import verify
 
 JOB = """
@@ -163,6 +166,24 @@ def test_a_resume_may_choose_its_decay(tmp_path: Path, name: str) -> None:
     gone_back = train(tmp_path, decayed, "--from-save", 4, steps=14)
     assert min(gone_back.bits()) == 5 and "changes" not in warnings_of(gone_back)
     assert_like_the_reference(tmp_path / "run", tmp_path / "whole")
+
+
+def test_verify_still_fails_a_replica_that_differs(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    """Two schedulers train steps 5 to 8, for which only the weights count."""
+    train(tmp_path, JOB)
+    train(tmp_path, decaying(JOB, 8), steps=10)
+    train(tmp_path, decaying(JOB, 8), "--from-save", 4, steps=10)
+    records = list(read_evidence(open_store(directory := str(tmp_path / "run"))))
+    assert verify(directory).ok
+
+    def differing(step: int, part: str) -> Evidence:
+        sound = max((one for one in records if one.step == step), key=lambda one: one.generation)
+        return replace(sound, after={name: replace(one, **{part: "0" * 32}) for name, one in sound.after.items()})
+
+    for step, part in ((3, "state"), (6, "weights"), (9, "state")):
+        doctored = [*records, differing(step, part)]
+        monkeypatch.setattr("unbroken.observe.verify.read_evidence", lambda _, doctored=doctored: doctored)
+        assert any(f"after step {step}," in text for text in verify(directory).findings[Promise.REPLICAS])
 
 
 def test_a_checkpoint_s_next_rate_follows_steps_from_a_file_of_settings(tmp_path: Path) -> None:

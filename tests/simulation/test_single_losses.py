@@ -145,6 +145,21 @@ def test_the_shares_make_up_the_step_before_an_update_that_stalls_on_most_holder
     assert catalog.saved_steps(script.run.storage.files) == [4]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/lost-share-in-a-stalled-update.md")
+def test_a_stop_in_a_stalled_update_saves_although_one_holder_is_lost() -> None:
+    script = _deciding_step_5((0, 1, 1, 1, 1), 1, 0)
+    script.declare("leave")
+    (workers,) = script.dp_groups()
+    for worker in workers:
+        worker.trainer.after_update = lambda: script.run.world.sleep(3600)
+    script.until(lambda: all(worker._access.is_updating for worker in workers))
+    workers[0].kill()
+    for worker in workers[1:]:
+        worker.leave()
+    script.wait(2 * DEADLINE)
+    assert catalog.saved_steps(script.run.storage.files) == [4]
+
+
 @pytest.mark.parametrize("seed", JITTERS)
 def test_a_rack_with_two_of_three_holders_is_lost_in_an_update(seed: int) -> None:
     pool = tuple(HostKind(1 << 30, rack=rack) for rack in "baa")
