@@ -2,7 +2,7 @@
 
 Severity: lost work. Status: open. It is what remains of [a regression](first-stall-of-all-holders-saves-nothing.md).
 
-**How it showed.** The update of four replicas never ended, one of them was killed, and the stop that followed saved no step.
+**How it showed.** The update of four replicas never ended, the host of one was killed or frozen, and the stop that followed saved no step. With whole copies it saves the step before.
 
 **Found by.** An independent reader of the changed tests.
 

@@ -153,7 +153,7 @@ def test_a_stop_in_a_stalled_update_saves_although_one_holder_is_lost() -> None:
     for worker in workers:
         worker.trainer.after_update = lambda: script.run.world.sleep(3600)
     script.until(lambda: all(worker._access.is_updating for worker in workers))
-    workers[0].kill()
+    next(host for host in script.run.hosts if workers[0] in host.workers).kill()
     for worker in workers[1:]:
         worker.leave()
     script.wait(2 * DEADLINE)
