@@ -169,7 +169,7 @@ def test_a_resume_may_choose_its_decay(tmp_path: Path, name: str) -> None:
 
 
 def test_verify_still_fails_a_replica_that_differs(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    """Two schedulers train steps 5 to 8, for which only the weights count."""
+    """Two schedulers train steps 5 to 8, and leave different states."""
     train(tmp_path, JOB)
     train(tmp_path, decaying(JOB, 8), steps=10)
     train(tmp_path, decaying(JOB, 8), "--from-save", 4, steps=10)
@@ -180,9 +180,10 @@ def test_verify_still_fails_a_replica_that_differs(tmp_path: Path, monkeypatch: 
         sound = max((one for one in records if one.step == step), key=lambda one: one.generation)
         return replace(sound, after={name: replace(one, **{part: "0" * 32}) for name, one in sound.after.items()})
 
-    for step, part in ((3, "state"), (6, "weights"), (9, "state")):
+    for step, part in ((3, "state"), (6, "weights"), (6, "state"), (9, "state")):
         doctored = [*records, differing(step, part)]
-        monkeypatch.setattr("unbroken.observe.verify.read_evidence", lambda _, doctored=doctored: doctored)
+        for module in ("verify", "revisions"):
+            monkeypatch.setattr(f"unbroken.observe.{module}.read_evidence", lambda _, doctored=doctored: doctored)
         assert any(f"after step {step}," in text for text in verify(directory).findings[Promise.REPLICAS])
 
 

@@ -1,12 +1,13 @@
 """What `verify` must allow for in a run whose future a resume has changed."""
 
+import math
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import pairwise
 
 from msgspec.structs import replace
 
 from unbroken.checkpoint import ledger
-from unbroken.checkpoint.records.logs import Evidence, count_terms
+from unbroken.checkpoint.records.logs import Evidence, count_terms, read_evidence
 from unbroken.checkpoint.records.run import RunRecord
 from unbroken.checkpoint.records.texts import first_future
 from unbroken.checkpoint.store import Store
@@ -27,12 +28,7 @@ def by_evaluation(store: Store, run: RunRecord, terms: Sequence[Term]) -> list[t
 
 def comparable_evidence(store: Store, terms: Sequence[Term], evidence: Iterable[Evidence]) -> Iterator[Evidence]:
     """A step that two schedulers have trained leaves the same weights, but not the same state. Its hash becomes ""."""
-    repeated = []
-    for revision in ledger.read(store).revisions_of("lr_scheduler"):
-        later = [event for term in terms[count_terms(store, revision.before) :] for event in term]
-        starts = [e.from_step if isinstance(e, Started) else e.step for e in later if isinstance(e, Started | Restored)]
-        if (start := min(starts, default=revision.step)) < revision.step:
-            repeated.append(range(start, revision.step + 1))
+    repeated = _repeated_steps(store, terms)
 
     def after(step: int, states: dict[str, Digests]) -> dict[str, Digests]:
         is_repeated = any(step in steps for steps in repeated)
@@ -42,3 +38,21 @@ def comparable_evidence(store: Store, terms: Sequence[Term], evidence: Iterable[
         yield (
             replace(one, before=after(one.step - 1, one.before), after=after(one.step, one.after)) if repeated else one
         )
+
+
+def evidence_by_schedule(store: Store, terms: Sequence[Term]) -> Iterator[Iterator[Evidence]]:
+    """One schedule's replicas must agree in full. Yields nothing if `comparable_evidence` hides no hash."""
+    if _repeated_steps(store, terms):
+        cuts = [0, *(one.before for one in ledger.read(store).revisions_of("lr_scheduler")), math.inf]
+        for start, end in pairwise(cuts):
+            yield (one for one in read_evidence(store) if start <= one.generation < end)
+
+
+def _repeated_steps(store: Store, terms: Sequence[Term]) -> list[range]:
+    repeated = []
+    for revision in ledger.read(store).revisions_of("lr_scheduler"):
+        later = [event for term in terms[count_terms(store, revision.before) :] for event in term]
+        starts = [e.from_step if isinstance(e, Started) else e.step for e in later if isinstance(e, Started | Restored)]
+        if (start := min(starts, default=revision.step)) < revision.step:
+            repeated.append(range(start, revision.step + 1))
+    return repeated

@@ -66,6 +66,9 @@ def _verify(directory: str, against: str | None) -> Verification:
         *history_checks.check_no_rollback(terms),
         *evidence.check(revisions.comparable_evidence(store, terms, read_evidence(store))),
     ]
+    for own in revisions.evidence_by_schedule(store, terms):
+        again = EvidenceCheck(run, events, steps, evidence_from).check(own)
+        found += [finding for finding in again if finding[0] is Promise.REPLICAS and finding not in found]
     state = ledger.read(store)
     found += [(Promise.EXACT, doubt) for doubt in _doubts(state, events)]
     for step in common:
