@@ -196,6 +196,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [one-audit-harness.md](one-audit-harness.md) | The three audits' checks merged into one harness, with every old and new limit. |
 | [test-of-0-4.md](test-of-0-4.md) | What an independent tester tried and found in the new rules and commands of 0.4. |
 | [test-of-cutting-and-sweeps.md](test-of-cutting-and-sweeps.md) | What an independent tester found in `Job(model=...)`, distributed checkpoints and the step's new machinery. |
+| [test-of-futures-and-starts.md](test-of-futures-and-starts.md) | What an independent tester found in libraries' models, resumes with another future, step 1, stalled stops and joins. |
 | [repair-bugs.md](repair-bugs.md) | What two reviews of repairs, joins and offloading found. |
 | [relay-bugs.md](relay-bugs.md) | What a review and a simulation of the relays found. |
 | [second-review.md](second-review.md) | What a review of the GEMM kernel, the cheaper passes and `replay` found. |

@@ -155,6 +155,7 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 
 | bug | status |
 |---|---|
+| [An `unchecked` object exempts a count in the settings that it refers to](unchecked-object-covers-shared-settings.md) | **open** |
 | [With any `unchecked` name, a count that has no name of its own gets no trial](unchecked-hides-other-counts.md) | fixed |
 | [A builder that reuses a NumPy array can get other initial weights](reused-array-gives-other-weights.md) | fixed |
 | [A count can act in a way that the reading of the code misses](count-acts-unseen-by-the-reading.md) | fixed |
