@@ -1,6 +1,7 @@
 """What an independent tester has found. Those that are still open are expected to fail."""
 
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy
 import pytest
@@ -30,18 +31,37 @@ class CountsInAList(nn.Linear):
         return y
 
 
+class SharesItsSettingsWithAMeter(nn.Linear):
+    def __init__(self) -> None:
+        super().__init__(6, 6)
+        self.settings = SimpleNamespace(calls=0)
+        self.logged = SimpleNamespace(settings=self.settings, count=0)
+
+    def forward(self, x: Tensor) -> Tensor:
+        self.logged.count += 1
+        self.settings.calls += 1
+        y = super().forward(x)
+        head = torch.narrow(y, 1, 0, 3)
+        if self.settings.calls > 60:
+            head *= 0.5
+        return y
+
+
 def write_job(folder: Path, imports: str, job: str) -> Path:
     (path := folder / "job.py").write_text(f"{imports}\nfrom {__name__} import *\ndef job(): return {job}\n")
     return path
 
 
-def test_unchecked_exempts_only_the_count_that_it_names(tmp_path: Path) -> None:
-    if not remembers(CountsInAList):
+@pytest.mark.parametrize(
+    ("layer", "count"), [(CountsInAList, "the length of a list"), (SharesItsSettingsWithAMeter, "calls,")]
+)
+def test_unchecked_exempts_only_the_count_that_it_names(tmp_path: Path, layer: type[nn.Linear], count: str) -> None:
+    if not remembers(layer):
         pytest.fail("The count must act in a plain loop.")
     imports = "from dataclasses import replace\nfrom tests.preflight.test_leftovers import around"
-    job = write_job(tmp_path, imports, "replace(around(CountsInAList), unchecked=['logged'])")
+    job = write_job(tmp_path, imports, f"replace(around({layer.__name__}), unchecked=['logged'])")
     errors = unbroken("reference", job, "--dir", tmp_path / "run", status=2, env={"PYTHONPATH": str(ROOT)}).errors
-    assert "each call changes the length of a list" in errors
+    assert f"each call changes {count}" in errors
 
 
 def test_an_array_that_changes_in_a_few_places_gives_its_weights_or_is_refused() -> None:

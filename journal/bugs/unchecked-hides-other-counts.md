@@ -8,6 +8,6 @@ Severity: wrong answer. Status: fixed.
 
 **Cause.** [The reading of a pass](../leftovers.md) misses a change through such a view. The trials would see it, but such a job got them only for numbers that have a name, and not for lengths, elements or closures.
 
-**Fix.** Every number is tried, except those that have a declared name or are held by something that has.
+**Fix.** Every number is tried, except those that have a declared name or are held only by something that has. The same tester then found that a declared meter had exempted the settings that it shared with its layer.
 
 **Test.** `tests/test_open_finds.py::test_unchecked_exempts_only_the_count_that_it_names`.

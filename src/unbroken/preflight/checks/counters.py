@@ -4,7 +4,7 @@ Each process has its own count, which starts again at a resume. So a pass is run
 a pass changes. A count that is only kept, or that decides when to log, changes no result and is allowed.
 
 leftovers.py has read the pass's code before. A reading misses indirect changes, and a trial misses values that it does
-not try, so a layer that counts must pass both. What the job declares `unchecked` is not tried, nor is what it holds.
+not try, so a layer that counts must pass both. What the job declares `unchecked` is not tried, nor what only it holds.
 """
 
 import itertools
@@ -64,7 +64,8 @@ def numbers(model: Model, index: int) -> dict[tuple[int, object], _Number]:
     exempt: set[int] = set()
     with suppress(Exception):  # As in `_numbers_within`.
         declared = [value for name, value in _named_within(roots) if name in job.unchecked]
-        exempt.update(map(id, reachable_state(declared, ignored=list(model.layers[index].modules()))))
+        held = reachable_state(declared, ignored=list(model.layers[index].modules()))
+        exempt = set(map(id, held)) - set(map(id, reachable_state(roots, ignored=declared)))
 
     def is_declared(holder: int, key: object) -> bool:
         name = key[0] if isinstance(key, tuple) else key  # An element's key has its array's name and its place.
