@@ -55,7 +55,7 @@ def memory_of(host: Host) -> Memory:
 def enter(host: Host, steps: int = STEPS, rate: int = 1, metrics: str = "") -> Membership:
     preflight: Any = SimpleNamespace(profile=SimpleNamespace(steps=steps), job=_registered.job, file=None)
     preflight.rates, preflight.texts = RateHashes(constant=rate), JobTexts()
-    preflight.texts = SimpleNamespace(metrics=metrics) if metrics else preflight.texts
+    preflight.texts = SimpleNamespace(metrics=metrics, future=None) if metrics else preflight.texts
     announcer = Announcer(host, steps, None, None)
     entered = Entrance(host, memory_of(host), RUN, preflight, announcer, Glimpse(), time.time()).enter()
     assert isinstance(entered, Membership)
