@@ -245,7 +245,7 @@ Not yet shown for the new rules on ledgers, forks, pins and names:
 Faults:
 
 - **The open bugs** are in [the index of bugs](bugs/README.md), and among the [manual's limits](../docs/limits.md#open-bugs).
-- **An independent tester found silently wrong models under `Job(model=...)` in four rounds** ([test-of-cutting-and-sweeps.md](test-of-cutting-and-sweeps.md)). Those are fixed, but some guards read the module's code, so test it again. A number that one block writes to a global for another block, and only after step 1, still goes unnoticed, as it does with `layers`.
+- **An independent tester found silently wrong models under `Job(model=...)` in four rounds** ([test-of-cutting-and-sweeps.md](test-of-cutting-and-sweeps.md)). Those are fixed, and [a fifth round](test-of-futures-and-starts.md) found only refusals. But some guards read the module's code, so test it again. A number that one block writes to a global for another block, and only after step 1, still goes unnoticed, as it does with `layers`.
 - **Three late evictions are unexplained:** 5.03 s in seed 47000000613, and two in `unbroken chaos` while all hosts of a layout were lost or frozen.
 - **The simulation never lends sums in shared memory.**
 - **`make rehearse`, the cluster's audit on one machine, has not passed as a whole.** It has had too few cores for its time limits, and four of its checks each misjudge one case ([one-audit-harness.md](one-audit-harness.md)).
