@@ -6,7 +6,7 @@ The machine was overloaded, so nothing here measures speed. Only `chaos` timed e
 | what was tried | result |
 |---|---|
 | 42 unedited models from timm, torchvision, diffusers, x-transformers, vit-pytorch and transformers | None differed from the plain loop. But 15 were refused, most because they compute on labels after the head, as transformers' causal models do. That is fixed, and so is the default `use_cache`. |
-| 32 modules with running statistics, caches or branches for evaluation | Each had the plain loop's losses and evaluations, or was refused. |
+| 33 modules with running statistics, caches or branches for evaluation | Each had the plain loop's losses and evaluations, or was refused. |
 | 21 ways to load weights from NumPy | No wrong weight. `torch.FloatTensor(array)` crashed the build. Fixed. |
 | 10 acting counts beside an `unchecked` name | One gave [wrong bits with exit 0](bugs/unchecked-hides-other-counts.md), since the declared meter referred to the settings that held it. Fixed. |
 | Llama and BERT from a distributed checkpoint, through a resume with another schedule, and back | The plain loop's losses, weights and optimizer state. |
