@@ -8,6 +8,8 @@ import pytest
 from tests.simulation import run as runs
 from tests.simulation.arithmetic import Shape
 from tests.simulation.scenario import ENDLESS, Scenario
+from tests.simulation.script import JITTERS, Script, scenario
+from unbroken import events
 from unbroken.comm.settings import Cadence
 from unbroken.plan.layout import LayoutConfig
 
