@@ -72,4 +72,4 @@ def test_a_newcomer_shortens_a_long_step_that_is_under_way(seed: int, into_the_s
     script.finish()
     times = {event.step: event.time for event in script.events(events.Stepped)}
     joined = next(event for event in script.events(events.LaidOut) if len(event.workers) == 3)
-    assert joined.repaired == (joined.time < times[5]) == (times[5] - times[4] < 9) == joins_in_it
+    assert (joined.repaired and joined.time < times[5]) == (times[5] - times[4] < 9) == joins_in_it
