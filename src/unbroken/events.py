@@ -79,7 +79,7 @@ class LaidOut(_Event, frozen=True, tag="layout", omit_defaults=False):
     coordinator: Process
     workers: tuple[PlacedWorker, ...]
     schedule: str
-    repaired: bool = False  # Whether the layout's first step reuses work from a step that a fault or a join cut short.
+    repaired: bool = False  # Whether the layout's first step reuses work from a step that a fault interrupted.
 
 
 class SetResult(NamedTuple):

@@ -8,8 +8,6 @@ import pytest
 from tests.simulation import run as runs
 from tests.simulation.arithmetic import Shape
 from tests.simulation.scenario import ENDLESS, Scenario
-from tests.simulation.script import JITTERS, Script, scenario
-from unbroken import events
 from unbroken.comm.settings import Cadence
 from unbroken.plan.layout import LayoutConfig
 
@@ -59,17 +57,3 @@ def test_a_lone_host_joins_a_small_dp_group_at_once(monkeypatch: pytest.MonkeyPa
 def test_a_lone_host_works_in_a_large_run_within_three_steps(monkeypatch: pytest.MonkeyPatch) -> None:
     ((seconds, _),) = joins(replace(calm(112, 3), shortest_sleep=1), [0], monkeypatch)
     assert seconds < 3 * 3
-
-
-@pytest.mark.parametrize("seed", JITTERS)
-@pytest.mark.parametrize(("into_the_step", "joins_in_it"), [(1.0, True), (8.5, False)])
-def test_a_newcomer_shortens_a_long_step_that_is_under_way(seed: int, into_the_step: float, joins_in_it: bool) -> None:
-    script = Script(scenario((0, 1, 1), Shape(4, False, 48), LayoutConfig(1, 1), step_seconds=10.0, steps=7), seed)
-    script.until_event(events.Stepped, step=4)
-    script.declare("join")
-    script.wait(into_the_step)
-    script.run.add_host(1)
-    script.finish()
-    times = {event.step: event.time for event in script.events(events.Stepped)}
-    joined = next(event for event in script.events(events.LaidOut) if len(event.workers) == 3)
-    assert (joined.repaired and joined.time < times[5]) == (times[5] - times[4] < 9) == joins_in_it

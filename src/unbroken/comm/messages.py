@@ -609,8 +609,6 @@ class Peer(msgspec.Struct, frozen=True, array_like=True):
     """Its host's `--rack`."""
     site: str = ""
     """Its host's `--site`. The link between two sites may be slow, and all their hosts share it."""
-    repairs: bool = True
-    """False with `--no-repair`."""
 
 
 class Progress(msgspec.Struct, frozen=True):

@@ -2,8 +2,7 @@
 
 Joining needs a quiesce, and in a large run one more worker adds very little. So newcomers catch up in the background as
 learners where they can, and those that come together join together. If they only add to the layout, the quiesce
-forecasts the new one, and the members compute on while the coordinator confirms it. Newcomers that would shorten a long
-step by much do not wait for its end: they take over some of its micro-batches, as in a repair.
+forecasts the new one, and the members compute on while the coordinator confirms it.
 """
 
 from collections.abc import Set
@@ -96,17 +95,6 @@ class Admission:
         # A quiesce would set back the learners that are not ready, and their joining brings one anyway.
         return due and not (lagging if fed else catch_up.learners)
 
-    def joins_in_this_step(self, members: Set[str], agreed_step: int, elapsed: float) -> bool:
-        """Whether to quiesce at once, `elapsed` seconds into the step after `agreed_step`."""
-        balancer, catch_up = self._balancer, self._catch_up
-        if not (catch_up.learners and (newcomers := self._only_added(members))):
-            return False
-        direct = catch_up.without_room() | catch_up.quick_snapshots(_SNAPSHOT_WAIT * balancer.step_seconds)
-        if not (newcomers <= direct | catch_up.at_step(agreed_step) and balancer.pays_in_this_step(elapsed)):
-            return False
-        self._direct |= direct
-        return True
-
     def hold_for_learners(self, agreed_step: int, layout_changes: bool) -> bool:
         """Whether training waits for learners: for one last update before they join, or for lack of memory."""
         catch_up = self._catch_up
@@ -116,19 +104,14 @@ class Admission:
 
     def forecast(self, members: Set[str], agreed_step: int) -> tuple[Layout, tuple[m.Transfer, ...]] | None:
         """The layout after a quiesce at the end of this step, and its transfers, if only learners would be added."""
-        future, newcomers = self._balancer.proposal, self._only_added(members)
-        if self._direct or not (future and newcomers):
+        present, future = self._balancer.layout, self._balancer.proposal
+        if not (present and future and members < set(future.workers) and moves_nobody(present, future)):
+            return None
+        newcomers = set(future.workers) - members
+        if self._direct or not newcomers <= self._outsiders(members):
             return None
         transfers = self._catch_up.last_updates(newcomers, agreed_step)
         return (future, transfers) if transfers else None
-
-    def _only_added(self, members: Set[str]) -> set[str]:
-        """The proposal's newcomers, if all are available and it changes nothing else. Otherwise empty."""
-        present, future = self._balancer.layout, self._balancer.proposal
-        if not (present and future and members < set(future.workers) and moves_nobody(present, future)):
-            return set()
-        newcomers = set(future.workers) - members
-        return newcomers if newcomers <= self._outsiders(members) else set()
 
     def admit(self, members: Set[str], step: int) -> set[str]:
         """A quiesce begins, which ends all learning. Returns the newcomers that take part in it."""

@@ -237,13 +237,10 @@ class CatchUpTracker:
 
     def last_updates(self, workers: Set[str], step: int) -> tuple[m.Transfer, ...] | None:
         """What these learners need to join after the step that follows `step`. None unless all have reached `step`."""
-        if not workers <= self.at_step(step):
+        if not all(worker in self.learners and self.learners[worker].reached == step for worker in workers):
             return None
         senders = ((worker, self.learners[worker].senders) for worker in sorted(workers))
         return tuple(m.Transfer(name, sender, worker, 1) for worker, own in senders for name, sender in own.items())
-
-    def at_step(self, step: int) -> set[str]:
-        return {worker for worker, learner in self.learners.items() if learner.reached == step}
 
     def building(self) -> set[str]:
         return {w for w, learner in self.learners.items() if learner.snapshot_step is None and not learner.answered}
@@ -265,7 +262,7 @@ class CatchUpTracker:
 
     def end_generation(self, step: int) -> set[str]:
         """Ends all learning. Returns the learners that have reached `step`."""
-        current = self.at_step(step)
+        current = {worker for worker, learner in self.learners.items() if learner.reached == step}
         self._interruptions.update(worker for worker in self.being_fed() if worker not in current)
         self.learners, self._dropped = {}, set()
         self._truncate()

@@ -315,24 +315,12 @@ class CommitProtocol:
             return True
         return self.admission.wants_quiesce(members, self.state.step)
 
-    def tend_learners(self) -> None:
-        """Lets the learners join in the running step if that pays, and otherwise starts their snapshots."""
-        elapsed = self.membership.now - self.step_started_at
-        if self._can_feed_learners and self.admission.joins_in_this_step(self.round.members, self.state.step, elapsed):
-            self.quiesce()
-        else:
-            self._feed_learners()
-
-    def _feed_learners(self) -> None:
-        if self._can_feed_learners:
-            self.admission.start_snapshots(self.state, self.log.unrecorded(), self.round.generation)
-
-    @property
-    def _can_feed_learners(self) -> bool:
-        """Whether there are any, and all members hold the agreed state and compute the next step from it."""
+    def feed_learners(self) -> None:
+        """Starts the learners' snapshots, if all members hold the agreed state and compute the next step from it."""
         decision = self.round.decision
         is_agreed = decision is None or decision.result.step == self.state.step
-        return bool(self.catch_up.learners) and self.round.phase is Phase.COMPUTING and is_agreed
+        if self.catch_up.learners and self.round.phase is Phase.COMPUTING and is_agreed:
+            self.admission.start_snapshots(self.state, self.log.unrecorded(), self.round.generation)
 
     def _after_update(self) -> None:
         """Every member has applied the decision. The step is agreed if their hashes match."""
@@ -348,7 +336,7 @@ class CommitProtocol:
         self._publish(agreement.state)
         for learner, command in self.catch_up.agreed(self.state, self.log.unrecorded()).items():
             self.out.send([learner], command)
-        self._feed_learners()
+        self.feed_learners()
 
     def _publish(self, state: m.StateHashes) -> None:
         """The replicas agree on `state`. Emits the events of the steps up to it."""

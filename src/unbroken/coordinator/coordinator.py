@@ -210,7 +210,7 @@ class Coordinator:
         self.check_stop()
         if isinstance(self.command, m.Work) and self.command.compute and now >= self._plan_at:
             self._plan_ahead()
-        self.commit.tend_learners()
+        self.commit.feed_learners()
         if membership.evictions.withheld:  # Those workers may have finished the run under a rival, and exited.
             self.recovery.restore.poll(now, _WITHHELD_POLL_INTERVAL * deadline)
         elif self.commit.paused:

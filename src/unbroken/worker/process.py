@@ -109,7 +109,6 @@ def work(
         preflight_seconds=preflight.typical_seconds,
         rack=settings.rack,
         site=settings.site,
-        repairs=settings.repair,
     )
     protocol, inbox = WorkerProtocol(peer, takes_head_starts=isinstance(backend, ZeroMQBackend)), Inbox()
     timer = CallTimer(deadline, settings.call_timeout, preflight.call_times, restarted)

@@ -31,7 +31,7 @@ from unbroken.coordinator.membership import Membership
 from unbroken.coordinator.witnesses import checks_all, racks_in
 from unbroken.plan.candidate import WorkerSpec, is_in_one_rack
 from unbroken.plan.cost_model import REMOTE_BYTES_PER_SECOND
-from unbroken.plan.costs import Costs, quiesce_seconds
+from unbroken.plan.costs import Costs
 from unbroken.plan.layout import Layout, Quotas, balance_quotas
 from unbroken.plan.packing import Shortfall
 from unbroken.plan.planner import VERY_SLOW, Plan, Planner
@@ -49,10 +49,6 @@ _TIMED_REPLICAS = 16
 """A layer's time is taken from this many of its workers at most, since the decision on the step waits for that."""
 _NEGLIGIBLE = 0.1
 """If a large run's passes take less than this share of a step, balancing them costs more than it can gain."""
-_TOO_LATE_TO_JOIN = 0.3
-"""With less of a step left, few micro-batches are unbegun, and an all-reduce may have overwritten some sums."""
-_REPAIR_PAUSE = 0.6
-"""The share of `quiesce_seconds` that a repair adds to a step."""
 _PAUSE, _RECENT_STEPS = 10, 10
 """A step whose passes took this many times as long as in any recent step had a pause, and says nothing about speeds."""
 
@@ -87,8 +83,6 @@ class Balancer:
         """The `_capacities` at the last search among all layouts."""
         self._restart_gain = 0.0
         """Seconds that the proposal would take off a step, if it more than doubles the workers."""
-        self._step_before_and_after = 0.0, 0.0
-        """The predicted seconds of a step, in the layout and in the proposal."""
         self._restarted = 0, 0
         """The last step that was restarted for newcomers, and for how many workers."""
         self._challenger: Challenger | None = None
@@ -312,7 +306,6 @@ class Balancer:
         self.proposal = plan.layout if faster or safer or placed - members or has_learners else None
         if self.proposal and self.proposal.cuts != self.layout.cuts:
             self._searched_at = ()  # Until the proposal is in force, only a search would find it again.
-        self._step_before_and_after = seconds, plan.seconds
         self._restart_gain = seconds - plan.seconds if len(placed) > 2 * len(members) else 0.0
         return plan.layout
 
@@ -365,19 +358,6 @@ class Balancer:
             return False
         self._restarted, self._restart_gain = restart, 0.0
         return True
-
-    def pays_in_this_step(self, elapsed: float) -> bool:
-        """Whether the proposal would shorten the rest of the running step by more than a repair into it costs."""
-        before, after = self._step_before_and_after
-        left = 1 - elapsed / max(before, 1e-9)
-        if self._repairing or not (self.layout and self.step_seconds) or left < _TOO_LATE_TO_JOIN:
-            return False
-        if left * (before - after) < _REPAIR_PAUSE * quiesce_seconds(len(self.layout.workers)):
-            return False
-        return all(self._membership.live[worker].peer.repairs for worker in self.layout.workers) and all(
-            self._costs.memory_budget(self.layout, stage, min(self._memories(self.layout, stage)), True).repairs
-            for stage in range(len(self.layout.dp_groups))
-        )
 
     def _confined(self, layout: Layout) -> tuple[int, int, int]:
         """How many groups are on one machine, in one rack where there are several, and only on unreliable machines."""
