@@ -10,9 +10,9 @@ Goodput is given as a share of the ideal, in which every accelerator computes al
 ```console
 $ unbroken plan docs/projection.toml --workers 512 --fault-every 2h --save-every 10m
 stage  workers      state  gradients      total   +repairs  layers (zb-h1)
-    0       11   20.6 GiB   11.0 GiB   61.4 GiB      0 MiB  0-1
-    1       21   22.5 GiB   12.0 GiB   57.2 GiB      0 MiB  2-3
-    2       21   22.5 GiB   12.0 GiB   56.5 GiB      0 MiB  4-5
+    0       11   20.6 GiB   11.0 GiB   61.4 GiB   11.7 GiB  0-1
+    1       21   22.5 GiB   12.0 GiB   57.2 GiB   12.2 GiB  2-3
+    2       21   22.5 GiB   12.0 GiB   56.5 GiB   12.2 GiB  4-5
     3       31   33.7 GiB   18.0 GiB   73.3 GiB      0 MiB  6-8
     4       32   33.7 GiB   18.0 GiB   71.9 GiB      0 MiB  9-11
     5       21   22.5 GiB   12.0 GiB   54.0 GiB   18.2 GiB  12-13
@@ -21,17 +21,17 @@ stage  workers      state  gradients      total   +repairs  layers (zb-h1)
     8       32   33.7 GiB   18.0 GiB   68.6 GiB      0 MiB  20-22
     9       21   22.5 GiB   12.0 GiB   50.6 GiB   18.2 GiB  23-24
    10       31   33.7 GiB   18.0 GiB   67.2 GiB      0 MiB  25-27
-   11       32   33.7 GiB   18.0 GiB   66.3 GiB      0 MiB  28-30
+   11       32   33.7 GiB   18.0 GiB   66.3 GiB  8,179 MiB  28-30
    12       21   22.5 GiB   12.0 GiB   48.1 GiB   18.2 GiB  31-32
-   13       32   33.7 GiB   18.0 GiB   64.4 GiB      0 MiB  33-35
-   14       31   33.7 GiB   18.0 GiB   63.9 GiB      0 MiB  36-38
+   13       32   33.7 GiB   18.0 GiB   64.4 GiB  8,179 MiB  33-35
+   14       31   33.7 GiB   18.0 GiB   63.9 GiB  8,562 MiB  36-38
    15       21   22.5 GiB   12.0 GiB   45.6 GiB   18.2 GiB  39-40
-   16       32   33.7 GiB   18.0 GiB   62.1 GiB      0 MiB  41-43
-   17       32   33.7 GiB   18.0 GiB   61.1 GiB      0 MiB  44-46
+   16       32   33.7 GiB   18.0 GiB   62.1 GiB  8,179 MiB  41-43
+   17       32   33.7 GiB   18.0 GiB   61.1 GiB  8,179 MiB  44-46
    18       27   31.9 GiB   17.0 GiB   58.9 GiB   13.2 GiB  47-49
 step time  22.4 s, against an ideal of 13.4 s
-time lost  11 s per crash, at most 16 s per stall, 3.9 s per join, 0 s per checkpoint
-goodput    59.4% of the ideal, 91.0 examples/s
+time lost  7.96 s per crash, at most 13 s per stall, 4.04 s per join, 0 s per checkpoint
+goodput    59.4% of the ideal, 91.1 examples/s
 run time   19.5 days
 ```
 
@@ -48,8 +48,8 @@ With 141 GB per host, 8 stages fit:
 ```console
 $ unbroken plan docs/projection.toml --workers 512 --fault-every 2h --save-every 10m --memory 141GB --max-stages 8 | tail -4
 step time  26.6 s, against an ideal of 13.4 s
-time lost  14.7 s per crash, at most 19.7 s per stall, 7.45 s per join, 0 s per checkpoint
-goodput    50.0% of the ideal, 76.7 examples/s
+time lost  6.42 s per crash, at most 11.4 s per stall, 7.45 s per join, 0 s per checkpoint
+goodput    50.1% of the ideal, 76.8 examples/s
 run time   23.2 days
 ```
 

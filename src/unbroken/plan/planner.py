@@ -36,6 +36,8 @@ _TOLERATED_SHARE = 0.03
 """A newcomer gets a place unless that is predicted to add more to a step than this, the prediction's error."""
 _SHORTEST_PREDICTABLE = 0.1
 """Seconds. A shorter step is mostly waits that the cost model does not see, so no newcomer is turned away for it."""
+_THIRD_HOLDER_SECONDS = 0.05
+"""A third holder may add so much. It breaks ties, and spares all workers the whole copies that no prediction has."""
 _NOTICEABLE_LINK = 0.1
 """No site is left out unless the links between sites add this share to a step."""
 _COLD_STEP = 0.5
@@ -279,7 +281,8 @@ class Planner:
             return True
         seconds = self._step_seconds(present)
         share = SINGLE_REPLICA_PENALTY if after.on_one_worker < before.on_one_worker else _TOLERATED_SHARE
-        limit = max((1 + share) * seconds, _SHORTEST_PREDICTABLE) if among_equals else seconds
+        extra = _THIRD_HOLDER_SECONDS * (_layers_in_pairs(candidate) < _layers_in_pairs(present))
+        limit = max((1 + share) * seconds, seconds + extra, _SHORTEST_PREDICTABLE) if among_equals else seconds
         return self._step_seconds(candidate) <= limit
 
     def _rank(self, option: _Option, fewest_spares: bool = False) -> tuple[float, ...]:
@@ -413,6 +416,11 @@ def _in_two_racks(guess: CandidateLayout, objective: Objective) -> CandidateLayo
     if objective.has_racks and objective(guess) < math.inf:
         return spread(guess, domains_of(guess.workers), objective)
     return guess
+
+
+def _layers_in_pairs(candidate: CandidateLayout) -> int:
+    """Those with fewer than three holders."""
+    return sum(stop - start for stage, (start, stop) in candidate.chunks() if candidate.dp_groups[stage].size < 3)
 
 
 def _machines(candidate: CandidateLayout) -> set[str]:
