@@ -1850,6 +1850,9 @@ No independent reader has seen these yet.
 | `test_three_parties_save_the_step_before_an_update_that_hangs_on_all[no warning sign]` | It is no longer expected to fail. Its body is unchanged. |
 | `test_all_stages_copy_their_state_only_if…` is now `test_each_layer_state_is_copied_only_once_unless_a_stage_has_two_parties` | It demanded no copy with three parties. It now demands exactly one of each layer state. |
 | `test_sound_hosts_end_a_pause_after_many_ties` | It became two tests of the same seed in `test_bad_machines.py`, one for each fix. |
+| `test_a_new_layout_frees_a_step_that_was_voted_on_and_never_decided` | It demanded that the accumulators be freed. It now demands that the step be freed, and that the next one use the very same accumulators. A new test covers their release. |
+| `test_read_ahead.py` | It follows the new interface, and also demands that tensors are read into place. |
+| The simulation's check of memory for repairs | It covers the two kinds of buffer separately. |
 | `loses_a_witness` and `lost_a_witness` of the audits | Stricter. They excuse a restore only if the layer had three or more parties and one was left. The cluster's audit also goes by the layout of that update alone. |
 
 ## A shorter start

@@ -83,7 +83,7 @@ Everybody waited while the newcomer built its layers, filled a second set of ten
 A learner's join got slower. The likely cause is that shared gradient sums now get their pages during the load, and not in the first step. We did not check that.
 The restore did not gain, and may have lost: the figures overlap too little to rule that out, and the old version has only one run. About half of it is building layers whose values are then overwritten.
 
-It also made one request at a time, which a remote store shows and a local disk does not. A worker now keeps three more under way (`checkpoint/read_ahead.py`).
+It also made one request at a time, which a remote store shows and a local disk does not. Our first `checkpoint/read_ahead.py` kept three more under way.
 These are seconds to read about 300 MiB, in turn in one process of a busy machine. The slow store is a model: each request sleeps for 30 ms, and for its bytes at 80 MB/s. No real bucket was timed.
 
 | | one at a time | four |
@@ -92,3 +92,21 @@ These are seconds to read about 300 MiB, in turn in one process of a busy machin
 | slow store, tensors of 64 MiB | 6.5, 6.7, 6.5 | 2.3, 2.4, 2.2 |
 | page cache, tensors of 5 MiB | 0.55, 0.61, 0.91 | 0.68, 0.97, 0.92 |
 | page cache, tensors of 64 MiB | 0.56, 0.58, 0.62 | 0.59, 0.67, 0.71 |
+
+### Buckets that stay, and reading into place
+
+A profile confirmed the guess about the join: each new layout gave every worker new gradient sums, and the learner had a further set for each update.
+
+- **Buckets now outlive a layout,** unless their layers go or a load needs the room. A learner makes its own while it builds, and replays its updates in them.
+- **A restore reads on four threads, straight into the weights,** while the worker builds the next layer. That replaces the first way of reading ahead, which only fetched bytes. Each byte is copied twice, where it was three times.
+
+These are seconds with 2 GiB, of `79db420e` and `05c427ad` side by side on a quiet machine, four cores each. In the first of three rounds, three of four runs had not reached their restore's end within our 150 s.
+
+| | before | after | in 7 GiB, before | after |
+|---|---|---|---|---|
+| join: from the step's end to the layout | 2.60, 1.87, 2.68 | **1.20, 1.18, 1.51** | 2.35, 2.71, 2.74 | 2.21, 2.35, 2.16 |
+| restore: until loaded | 4.4, 3.7 | 3.2, 3.2 | 4.1, 4.0, 5.1 | 3.6, 4.2 |
+| restore: until the first step's end | 11.7, 10.8 | 10.6, 10.8 | 11.2, 11.1, 12.3 | **13.8, 15.0** |
+
+A copy took 0.3 to 0.4 s, so both are still far from the limit. We cannot explain the slower first step in 7 GiB. That commit still had the [join in mid-step](newcomers-and-churn.md#churn), which would put the second worker's snapshot into that step.
+By the profile, most of a restore is now the builders, which draw weights that are then overwritten. Skipping those draws would shift the random numbers of whatever else a builder makes, so only `CausalLM` could do it safely. That is the next thing to try.

@@ -32,6 +32,9 @@ Otherwise we first made no copy at all, since two of three parties finish the up
 We built only the last. A step's passes do not change the state, so a worker copies its share 2 MiB at a time wherever it would otherwise wait, and the rest before the update.
 Another stage may still be in the last update then, so two files take turns. A GPU clones its share, or if that has no room, copies it to the host on a stream of its own.
 
+On llama-12 a worker spends 37 to 40 ms of a step of 3,500 on its share, all of it in place of waiting. Against the same commit without shares, in three pairs on a quiet machine, the speed was 0.99, 1.02 and 0.92.
+In the last pair the passes themselves took 9% longer, which no copy explains. No GPU was timed.
+
 In a test with 20 holders, the one that had finished first wrote all of its unconfirmed step, and only then its share. It now turns to its share once it sees that no replica has contributed.
 
 What is still lost against `fd492f3f`: a stop while one holder's process is dead or frozen and all others but one have stalled.

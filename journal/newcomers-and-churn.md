@@ -13,7 +13,9 @@ We had guessed at rounding, and most were that: 3 to 8%, with fewer micro-batche
 A stage's in-flight limit counted all later workers, so one more in the last group raised the first stage's need. If that no longer fitted, all limits were halved.
 By Little's law only the pace of the slowest group matters. So the cost model now also tries limits that count later workers as far as they are busy, and two levels between the full limit and half.
 
-What remains falls under one rule (`Planner._is_acceptable`). A newcomer may cost 3% or 50 ms, which is the prediction's error, and a quarter if it is a layer's second holder.
+What remains falls under one rule (`Planner._is_acceptable`). A newcomer may cost 3%, which is the prediction's error, 50 ms if it is a layer's third holder, and a quarter if it is the second.
+At first any newcomer could cost 50 ms, and those added up. In another sweep of 1,280 joins, 65 were then over 3% slower with no second holder gained, by up to 22%. Without that allowance none was, and 228 layouts had a spare, against 119.
+But then two machines turned away the third that a tie needs, so a third holder keeps it. A step of under 0.1 s turns nobody away.
 Our first version let a second holder cost anything, and a small host then made a run three times slower. A worker of a machine that is in the run already is always placed, since `--workers 4` should mean four.
 
 Nine hosts trained as 3, 4 and 2 because the penalty for a narrow group was capped, and so was the same for two workers as for three. A group of two now costs 3% more.
@@ -41,7 +43,18 @@ With 500 MiB, one replacement costs 4.8 s, where the target allows 3:
 | one or two further steps in which a pair does the work of three. No other cut fits | 1.1 | 0.5 |
 | the first two steps with the newcomer | 0.9 | 0 |
 
-A repair would bring that to about 3 s. The planner gives no weight to the room for one, and that is the next thing to try.
+Nearly all of those 17 MiB were the all-reduce's separate totals. A worker without room for them now keeps only what it has sent, and its step can be repaired until its own all-reduce begins.
+We had meant to make the planner leave room, which would have slowed the calm run. Three pairs of runs then followed, side by side on a quiet machine, each with 500 MiB and three replacements in 60 s:
+
+| version | calm step | step under churn | share |
+|---|---|---|---|
+| `79db420e` | 1.87, 2.04, 2.08 s | 2.35, 2.37, 2.41 s | 80, 86, 86% |
+| `05c427ad` | 1.87, 1.98, 1.96 s | 2.24, 2.41, 2.41 s | 84, 82, 82% |
+
+**So 85% is still missed, and the two versions do not differ by more than the noise.** All nine losses of the newer one were repaired. We did not record that for the older, which may have had the room on that machine.
+A replacement now costs 2.5 to 3.7 s, with one of 5: about 1 s for the repaired step, 0.8 s for each of one or two steps with a pair, and **0.4 to 1 s for the newcomer's first step.** That last is the next thing to explain.
+
+`05c427ad` also let a newcomer join in the middle of a step, as in a repair (`50ae0c4d`). Four of nine joins took that way, and a simulated step of 10 s fell below 9. But the whole runs showed no gain, so we reverted it.
 
 **With ample memory,** the planner cut the model anew for eight hosts after the first loss, as 3, 2 and 4 workers. It never went back, since the 9% to gain were less than its penalties for moving state.
 One of those is for speeds that drift, and it no longer applies when the run has just grown. Together with the penalty for a group of two, every join now restores the best layout.
@@ -54,8 +67,6 @@ What one replacement costs with ample memory, against a calm step of 1.65 s:
 | the interrupted step, in which two workers do the work of three | 0.85 | 0.3 |
 | three steps with eight hosts, while the new one starts | 0.65 | 0.6 |
 | two changes of layout | 0.7 | 0 |
-
-We did not build a join in the middle of a step. A learner waits half a step on average, which costs 0.1 to 0.4 s here, and a quiesce costs about as much. It would pay with steps of ten seconds.
 
 ## A small host's preflight
 
