@@ -196,7 +196,8 @@ class PromiseCheck:
         self._owed = {name: owed for name, owed in self._owed.items() if name in gone}
         for name in sorted(gone - self._settled - self._owed.keys()):
             worker = run.workers[name]
-            if term.takes_part(name) and not worker.protocol.leaving:
+            had_its_event = not worker.alive and term.was_reported(name, worker.stopped_at)
+            if term.takes_part(name) and not (worker.protocol.leaving or had_its_event):
                 met = [h for h in run.hosts if h.name == worker.host or self._met_at[h.name] >= self._joined_at[name]]
                 witnesses = [host for host in met if host.running]
                 since = now - _LOOK if worker.running else worker.stopped_at

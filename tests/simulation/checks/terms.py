@@ -21,6 +21,8 @@ class Term:
     """When each worker was last reported as evicted, unless a layout has listed it since."""
     closed: set[str] = field(default_factory=set)
     """Those of them whose connections had closed."""
+    reported_until: dict[str, float] = field(default_factory=dict)
+    """For each of them, the time of the first layout after that report."""
     laid_out_at: float = -math.inf
     size: int = 0
     has_ended: bool = False
@@ -32,6 +34,7 @@ class Term:
                 self.closed.add(event.worker)
         elif isinstance(event, events.LaidOut):
             self.turned_away.update(name for name in self.reported_at if not self._is_back(name, now))
+            self.reported_until |= dict.fromkeys(filter(self.is_reported, self.reported_at), now)
             self.laid_out_at, self.size = now, max(self.size, len(event.workers))
             for worker in event.workers:
                 self.reported_at.pop(worker.id, None)
@@ -46,6 +49,10 @@ class Term:
     def takes_part(self, worker: str) -> bool:
         """A worker that is in no layout does too."""
         return worker in self.heard_at and worker not in self.turned_away and not self.is_reported(worker)
+
+    def was_reported(self, worker: str, time: float) -> bool:
+        """Whether `is_reported` held at that time, which a layout has followed."""
+        return self.reported_at.get(worker, math.inf) <= time < self.reported_until.get(worker, -math.inf)
 
     def _is_back(self, worker: str, now: float) -> bool:
         return self.heard_at.get(worker, -math.inf) > self.reported_at[worker]
