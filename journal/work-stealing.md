@@ -7,12 +7,12 @@
 
 | change | its gain by itself, in the replay | on real hosts |
 |---|---|---|
-| The helper offers, to one peer at a time (`plan/offload.py`) | 1.2%, and 3.0% with half the batch | not resolved: see [below](#real-hosts) |
+| The helper offers, to one peer at a time (`plan/offload.py`) | 1.2%, and 3.0% with half the batch | no gain shown: see [below](#real-hosts) |
 | A two-way pipeline's later groups get more workers (`two_way_shares`) | 1.5% at either batch | not run: it applies above 128 hosts |
-| A worker whose passes keep stalling keeps one micro-batch (`balancer/unsteady.py`) | 1.5% with half the batch, and 8% on a pool like our worst | not resolved |
+| A worker whose passes keep stalling keeps one micro-batch (`balancer/unsteady.py`) | 1.5% with half the batch, and 8% on a pool like our worst | no gain shown, in two short runs |
 | The slowest members of the all-reduce add up nothing ([short-steps.md](short-steps.md)) | 1.6%, and 3.3% | 0.15 s |
 
-Together they should take cluster-512 from 63% of the ideal to about 66%, and from 50% to 54% with half the batch. **That misses the targets of 70 and 60%.**
+Together they should take cluster-512 from 63% of the ideal to 65 or 66%, and from 50% to 53 or 54% with half the batch. **That misses the targets of 70 and 60%.**
 
 ## The replay
 
@@ -43,6 +43,7 @@ Figures are seconds a step, as means of 80 to 120 steps, with standard errors of
 Also level or worse: offloading deferred weight gradients, running them early on a late worker, giving slow hosts the early micro-batches, and other priorities or in-flight limits.
 
 The real planner, balancer, scheduler and router, driven by the same hosts (`stealing_replay.py` in that commit), agree. With half the batch and the first two changes, four seeds took 5.03, 5.10, 5.16 and 5.18 s, against 5.06, 5.36, 5.27 and 5.18 before.
+With all four they took 4.93, 4.91, 4.88 and 4.88 s, or 6% less. With the whole batch, three seeds took 8.64, 8.60 and 8.65 s, against 8.77, 8.85 and 8.87, or 2.3% less. The first replay expects 3.9% there.
 
 ## Why the helper offers
 
@@ -92,6 +93,10 @@ Commit `bf9b176f` switched three rules from step to step on 128 hosts, with half
 
 The four longest steps without a new layout, of 4.8 to 7.4 s, all had the old rules. In the one that we traced, a stalled host offloaded nothing, probably since its peers had closed their sums. That can happen under the new rules too.
 The coordinator also suspected stalling hosts 21 times and took them straight back, which made 29 layouts. `Stalls` leaves a host out only if it loses a fifth of the time, whatever the run's size. That is open.
+
+**A race on 64 hosts showed no gain.** With half of cluster-64's batch, steps 5 to 12 took 5.17 s at `79db420e`, and 5.15 and 5.22 s at `3a3709f6`, which has all four changes. The hashes were equal.
+Steps 2 to 4 were slower in the new runs, 6.1 and 5.7 s against 5.3, and we did not trace why. Time ran out before the second old run and before `verify`.
+Groups of 16 have one row and no tilt, so the replay expects only 1 to 2% there, which three such runs cannot resolve. Nothing was timed on one machine.
 
 ## What stands in the way
 
