@@ -1853,7 +1853,7 @@ No independent reader has seen these yet.
 | `test_a_new_layout_frees_a_step_that_was_voted_on_and_never_decided` | It demanded that the accumulators be freed. It now demands that the step be freed, and that the next one use the very same accumulators. A new test covers their release. |
 | `test_read_ahead.py` | It follows the new interface, and also demands that tensors are read into place. |
 | The simulation's check of memory for repairs | It covers the two kinds of buffer separately. |
-| `test_what_a_corrupt_worker_sent_before_it_died_is_not_kept` | It failed, since a worker now checks its state during the all-reduce, and so found the corruption before the trap killed it. The trap now kills it just before that check. The assertions are the same. |
+| `test_what_a_corrupt_worker_sent_before_it_died_is_not_kept` | It failed, while a worker checked its state during the all-reduce, and so found the corruption before the trap killed it. The trap was moved before that check. The early check was then reverted, and the test is again as it was. |
 | The simulation's check of the deadline | **Weaker, in one race.** In seed 47000000057 a worker was evicted as corrupt, and died 14 ms before the next layout, which did not list it. A worker gets one event between two layouts, and the check excused that only if it happened to look in between. It now goes by the time of the death. |
 | `loses_a_witness` and `lost_a_witness` of the audits | Stricter. They excuse a restore only if the layer had three or more parties and one was left. The cluster's audit also goes by the layout of that update alone. |
 

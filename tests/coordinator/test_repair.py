@@ -107,7 +107,7 @@ def test_what_a_corrupt_worker_sent_before_it_died_is_not_kept(tmp_path: Path) -
             with trial.before_a_step(run, 4) as (step, layout):
                 victim = dp_groups(layout)[stage][0]
                 trial.arm("forward", "corrupt weights", only=victim)
-                trial.arm("checking-state", "kill", only=victim)
+                trial.arm("collecting-stats", "kill", only=victim)
             assert [event["repaired"] for event in layouts_within(run, step, layout)] == [True, False]
         trial.finish(run)
 

@@ -78,7 +78,6 @@ PHASES = {
     "handed": Point("unbroken.worker.router:Router", "send_load_reports", lambda router: router.awaited, after=True),
     "offload-backward": _offload("BACKWARD"),
     "offload-done": _offload("BACKWARD", after=True),
-    "checking-state": Point("unbroken.worker.replica:Replica", "verify"),
     "collecting-stats": Point("unbroken.numerics.step:Step", "stats"),
     "moving": Point("unbroken.numerics.step:Step", "move_to_new_scales", after=True),
     "evaluating": Point("unbroken.numerics.evaluation:Evaluation", "forward", lambda _, __, batch, *___: batch > 8),
