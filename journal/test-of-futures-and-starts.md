@@ -13,7 +13,7 @@ The machine was overloaded, so nothing here measures speed. Only `chaos` timed e
 | 33 histories with another schedule, mixture or evaluation: also with kills, `--from-save`, forks, an upgrade, and frozen hosts that woke with the old job | Each had the bits of the last job from the start. Edits that reach the past through a generator or a shared object were refused. |
 | 26 runs with kills and freezes in step 1, also in its second all-reduce | The older commits' bits. |
 | 8 stops while an update hung on all workers, or on all but one | Each saved the step before, in 5 s. |
-| 17 runs with random kills, freezes, stops, failovers and joins: with `accumulate` and `after_step`, full workers, faults during restores, joins within a step, and over 20 unequal replicas | No wrong bit, no lost checkpoint and no hang. |
+| 20 runs with random kills, freezes, stops, failovers and joins: with `accumulate` and `after_step`, full workers, faults during restores, joins within a step (since reverted), and over 20 unequal replicas | No wrong bit, no lost checkpoint and no hang. |
 | `chaos --harsh` with relays and 12 faults | All promises were kept. |
 
 **Still refused, with a message.** Gemma 3 and ModernBERT stop at the first padded batch if the first micro-batch had no padding, since a second mask must then pass a layer that does not use it.
