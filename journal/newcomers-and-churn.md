@@ -15,7 +15,7 @@ By Little's law only the pace of the slowest group matters. So the cost model no
 
 What remains falls under one rule (`Planner._is_acceptable`). A newcomer may cost 3%, which is the prediction's error, 50 ms if it is a layer's third holder, and a quarter if it is the second.
 At first any newcomer could cost 50 ms, and those added up. In another sweep of 1,280 joins, 65 were then over 3% slower with no second holder gained, by up to 22%. Without that allowance none was, and 228 layouts had a spare, against 119.
-But then two machines turned away the third that a tie needs, so a third holder keeps it. A step of under 0.1 s turns nobody away.
+But then two machines turned away the third that a tie needs, so a third holder keeps it. That leaves 31 such joins, of up to 10%, and 183 layouts with a spare. A step of under 0.1 s turns nobody away.
 Our first version let a second holder cost anything, and a small host then made a run three times slower. A worker of a machine that is in the run already is always placed, since `--workers 4` should mean four.
 
 Nine hosts trained as 3, 4 and 2 because the penalty for a narrow group was capped, and so was the same for two workers as for three. A group of two now costs 3% more.

@@ -12,6 +12,7 @@ An audit of `bbf2f81a` measured 60% of the one-site speed at 40 ms and 100 Mbit/
 | 40 ms, 20 Mbit/s | 1.29 | 94% | 28% | 0.9 |
 
 Each is one run of 20 s on a shared machine. An earlier pair, while that machine was overloaded, gave 1.52 s at 20 Mbit/s and 1.97 s with no delay.
+At `b645c148`, one run of 15 s each beside other work gave 1.33 s with no delay, 1.28 s at 100 Mbit/s and 1.33 s at 20.
 
 ## The price
 
