@@ -1824,20 +1824,8 @@ An independent reader, a model that wrote none of the changes, read every line t
 `test_tensors_stay_on_a_host_s_gpus…` failed once, since its last kill fell between the truncation and the writing of a worker's count of copied bytes. The job now replaces that file in one step. The test's own lines are unchanged, and no independent reader has seen this.
 
 ## A resume with another future
-## With the end of rerouting
 
-No independent reader has seen these yet. [work-stealing.md](work-stealing.md) has the change.
-
-| test | change |
-|---|---|
-| `test_rerouting_changes_no_bit`, the `rerouted` case of `test_the_giver_or_the_taker_dies_in_an_offload`, and the simulation's failpoints, required paths and planted bug for rerouting | Deleted with their mechanism. The offloading cases keep their workloads, and `restless.py` no longer has to switch rerouting off for them. |
-| The simulation's offloads | A new failpoint, `offer made`, and a new planted bug, an offer that gets no answer. The check of a helper's memory now counts all its offloads together, where it counted each peer's, and the planted bug for it alters the offer. |
-| `test_load_reports.py` | Written anew for the new messages. It keeps the case of an offer that comes too late. |
-`test_a_stop_beside_a_frozen_host_is_recorded_as_a_stop` was an expected failure. It now passes, and also demands that `unbroken stop` exits 0 and prints the last step.
-
-## Shares of the earlier state, and the audits' lost witness
-
-No independent reader has seen these yet.
+An [independent reader](#from-79db420e) has checked these.
 
 | change | why |
 |---|---|
@@ -1847,6 +1835,25 @@ No independent reader has seen these yet.
 | `test_kills_change_no_evaluation_and_leave_no_gap` | Its last lines expected another `eval_every` to be refused, which is now allowed. They demand the warning, and the same scores at the new steps. Its faults are unchanged. |
 | `LeavesAGlobal` in `tests/cutting/test_refusals.py` | It is still refused before step 1, now with its cause and at the block's call. |
 | The expected failure for a model's extra state | It passes, as part of `tests/cutting/test_extra_state.py`. |
+
+`test_a_stop_beside_a_frozen_host_is_recorded_as_a_stop` was an expected failure. It now passes, and also demands that `unbroken stop` exits 0 and prints the last step.
+
+## With the end of rerouting
+
+An [independent reader](#from-79db420e) has checked these. [work-stealing.md](work-stealing.md) has the change.
+
+| test | change |
+|---|---|
+| `test_rerouting_changes_no_bit`, the `rerouted` case of `test_the_giver_or_the_taker_dies_in_an_offload`, and the simulation's failpoints, required paths and planted bug for rerouting | Deleted with their mechanism. The offloading cases keep their workloads, and `restless.py` no longer has to switch rerouting off for them. |
+| The simulation's offloads | A new failpoint, `offer made`, and a new planted bug, an offer that gets no answer. The check of a helper's memory now counts all its offloads together, where it counted each peer's, and the planted bug for it alters the offer. |
+| `test_load_reports.py` | Written anew for the new messages. It keeps the case of an offer that comes too late. |
+
+## Shares of the earlier state, and the audits' lost witness
+
+An [independent reader](#from-79db420e) has checked these.
+
+| change | why |
+|---|---|
 | `test_three_parties_save_the_step_before_an_update_that_hangs_on_all[no warning sign]` | It is no longer expected to fail. Its body is unchanged. |
 | `test_all_stages_copy_their_state_only_if…` is now `test_each_layer_state_is_copied_only_once_unless_a_stage_has_two_parties` | It demanded no copy with three parties. It now demands exactly one of each layer state. |
 | `test_sound_hosts_end_a_pause_after_many_ties` | It became two tests of the same seed in `test_bad_machines.py`, one for each fix. |
@@ -1859,7 +1866,7 @@ No independent reader has seen these yet.
 
 ## A shorter start
 
-No independent reader has seen these yet.
+An [independent reader](#from-79db420e) has checked these.
 
 | change | why |
 |---|---|
@@ -1868,10 +1875,30 @@ No independent reader has seen these yet.
 
 ## Slow members of the all-reduce
 
-No independent reader has seen these yet.
+An [independent reader](#from-79db420e) has checked these.
 
 | change | why |
 |---|---|
 | `tests/simulation/test_slow_members.py` is new | A slice changes hands within a layout. Then its new owner is cut off from a new peer, or dies. |
 | `test_every_member_gets_each_contribution_once` | With weights, two thirds of its group sizes now spare a quarter or half of each row. |
 | `tests/plan/modelled_step.py` | It spares slow members, as the real all-reduce does. No limit of its tests has changed. |
+
+## From 79db420e
+
+An independent reader, a model that wrote none of the changes, read what the tests, checkers, `verify` and the docs lost or changed since 79db420e. It ran no GPU test, audit or storm.
+
+| change | verdict |
+|---|---|
+| A stop in a stalled update | **A weaker promise than at fd492f3f, and open.** The bug had left the list of limits, although a stop still saves nothing if a holder is lost too. That now has [an entry](bugs/lost-share-in-a-stalled-update.md), and a test that is expected to fail and passes with whole copies. |
+| `verify` after a new `lr_scheduler` | **It was weaker:** in repeated steps it ignored the optimizer's state even between replicas of one schedule. The reader restored that comparison and added a test, which nobody else has read. A checkpoint of those steps, and a worker's state before its update, are still held only to the logged weights. |
+| `verify`'s evaluations | As strict for a run with one evaluation. After a change, an earlier period's evaluation of a step counts for a later period too, and the two are not compared. |
+| `docs/your-model.md` | It had stopped saying that a number which only another block reads can go unnoticed. It says so again. |
+| The simulation's check of the deadline | Changed after a failure, and rightly. It excuses a death only between the worker's eviction and the next layout, and only if no layout has listed it since. It did so before whenever it looked in time. All three planted bugs for the deadline are still caught. |
+| The simulation's checks of memory | Stricter. Their planted bugs are caught. |
+| The tests of rerouting | Their mechanism is gone. The offloads keep their cases, and have a new failpoint and planted bug. The list of failpoints has changed, so some seeds now strike elsewhere. |
+| `test_what_a_corrupt_worker_sent…` | It has its old trap again. |
+| Both audits | Stricter. P23 now says that losing all of several witnesses costs a restore. That was so before, and the audits excused it. |
+| `test_read_ahead.py` | It now switches off the store's watchdog, and the limit after which a request is given up. Its assertions are stricter. |
+| `test_trainer.py`, `test_crowd.py`, `test_evaluation.py`, `test_load_reports.py`, `LeavesAGlobal` | They follow intended changes. As strict. |
+| `make storm-scale` | No line of its checks or its workload has changed. |
+| The new tests | Each asserts something. Those of the first stall, of late numbers and of a legacy constructor fail at 79db420e. Those of the shares, of slow members, of exchanged relays and of an outvoted machine fail with their mechanism switched off. Ten new cases with real processes passed on an overloaded machine. |
