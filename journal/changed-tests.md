@@ -1900,5 +1900,6 @@ An independent reader, a model that wrote none of the changes, read what the tes
 | Both audits | Stricter. P23 now says that losing all of several witnesses costs a restore. That was so before, and the audits excused it. |
 | `test_read_ahead.py` | It now switches off the store's watchdog, and the limit after which a request is given up. Its assertions are stricter. |
 | `test_trainer.py`, `test_crowd.py`, `test_evaluation.py`, `test_load_reports.py`, `LeavesAGlobal` | They follow intended changes. As strict. |
+| `reused_buffer.py` | Its stand-in for `send` still passed an argument that went with rerouting, so its test failed. The reader removed that. |
 | `make storm-scale` | No line of its checks or its workload has changed. |
 | The new tests | Each asserts something. Those of the first stall, of late numbers and of a legacy constructor fail at 79db420e. Those of the shares, of slow members, of exchanged relays and of an outvoted machine fail with their mechanism switched off. Ten new cases with real processes passed on an overloaded machine. |
