@@ -32,11 +32,11 @@ def garble_evaluations(folder: str) -> None:
         step = stage._replica.state_hashes.step
         return evaluate(stage, *arguments)
 
-    def garble(backend: Any, generation: int, peer: str, key: Any, tensors: Any = (), note: bytes = b"") -> None:
+    def garble(backend: Any, generation: int, peer: str, key: Any, tensors: Any = ()) -> None:
         if key[:2] == ("held-out", "inputs") and not os.path.exists(mark := f"{folder}/{step}"):
             os.mkdir(mark)
             tensors = tuple(tensor + 1 for tensor in tensors)
-        send(backend, generation, peer, key, tensors, note)
+        send(backend, generation, peer, key, tensors)
 
     ZeroMQBackend.send, StageRuntime.evaluate = garble, note_step
 
