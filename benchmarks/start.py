@@ -66,7 +66,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as folder:
         environment = os.environ | {"XDG_STATE_HOME": folder, "PLAIN_CHECKPOINT": f"{folder}/plain.pt"}
         if args.plain:
-            from unbroken.agent.fork_client import warm_environment
+            from unbroken.agent.processes.fork_client import warm_environment
             from unbroken.device.arithmetic import Arithmetic
 
             command = [sys.executable, "-m", "torch.distributed.run", "--standalone", "--local-addr=127.0.0.1"]

@@ -16,12 +16,12 @@ Packets are nearly free on one machine, so no test had seen it. Two now do.
 
 | before | now | where |
 |---|---|---|
-| Each new host made four connections to the coordinator: for its proof, the call back, its agent and its worker. | The claim lists the relays, and a relay takes the proof, reads the store and calls back. | `door` in `agent/routes.py` |
+| Each new host made four connections to the coordinator: for its proof, the call back, its agent and its worker. | The claim lists the relays, and a relay takes the proof, reads the store and calls back. | `door` in `agent/following/routes.py` |
 | Relays were appointed after 128 workers had arrived. | They are appointed for the whole crowd, among the first hosts. Each makes room for twice its share of the others. | `coordinator/relays.py` |
 | A host with a late answer sent full heartbeats through all three of its relays: nine times the usual work. | It sends an `Inquiry`, which the relay answers with its own lag. The host moves only to a relay that fares better. | `RouteSelector.to_try` |
 | After 2.5 s it connected to the coordinator, and to the three watchers, who are the likely successors. | It stays with a live relay. If its own are dead it tries six more, and dials the coordinator only in its turn. | `RouteSelector.review` |
 | A relay sent up to 200 batches a second, whether or not they were read. | Two may be unanswered. Meanwhile a report replaces the one before, so a round never has more than one from each worker. | `Window` in `comm/batching.py` |
-| Every host with a direct route sent its whole table of sightings with each heartbeat until one was answered, and again for each eviction. | It sends that once a deadline, a watcher twice a second, and otherwise only the evictions. | `agent/connections.py` |
+| Every host with a direct route sent its whole table of sightings with each heartbeat until one was answered, and again for each eviction. | It sends that once a deadline, a watcher twice a second, and otherwise only the evictions. | `agent/following/connections.py` |
 | A coordinator that answered late took its workers for deaf. | What most relays say they wait is taken off every worker's silence, twice. | `Backlog.note_lag` |
 
 No timeout changed. Runs of up to 32 hosts have one turn, and take the routes that they took before. Relays now begin above 64 hosts with workers, as well as above 128 workers:

@@ -77,7 +77,7 @@ rose in jumps, and each jump came with a new layout.
 
 | | cause | fix | before | after |
 |---|---|---|---|---|
-| memory | The first time a worker held the last layer, it mapped 12.4 MiB more of `libtorch_cpu.so`, and its heap grew by two huge pages. That is 16.4 MiB, and it failed a worker only if it came late in its life. | The preflight records which code the layers run, and a worker maps all of it at its start (`agent/preflight_runner/code_pages.py`). | a jump of 16.4 MiB | a jump of 4 MiB |
+| memory | The first time a worker held the last layer, it mapped 12.4 MiB more of `libtorch_cpu.so`, and its heap grew by two huge pages. That is 16.4 MiB, and it failed a worker only if it came late in its life. | The preflight records which code the layers run, and a worker maps all of it at its start (`agent/checking/preflight_runner/code_pages.py`). | a jump of 16.4 MiB | a jump of 4 MiB |
 | threads | Each model chunk and each tied weight had a Gloo group, of five threads. | One group for all buckets with the same members. A group has only Gloo's socket thread and one for its calls. | 5, 10, 15 or 20 | 5, 7 or 9 |
 | descriptors | Three for each peer, and for each Gloo group four, plus one per member. | Fewer groups. | | |
 

@@ -22,7 +22,7 @@ A host read the ledger 20 times or more. A reading takes 4 requests, or 16 to 20
 The first host needed seven seconds to begin the ledger, so in a start of all hosts at once nearly all took the dear path: some 400,000 requests, and more as the store slowed down.
 A host also waited only 50 ms for the coordinator's first answer, and then read everything again. And the first layout came with 8 of 304 workers, because the coordinator could not know that more were coming.
 
-- **The crowd.** Each starting host holds a key in etcd (`coordinator/crowd.py`). With more than 32, about six go first, and the others follow once there is a coordinator and the services answer within 0.4 s (`agent/turns.py`).
+- **The crowd.** Each starting host holds a key in etcd (`coordinator/crowd.py`). With more than 32, about six go first, and the others follow once there is a coordinator and the services answer within 0.4 s (`agent/joining/turns.py`).
   That leaves about 80,000 requests for 1,000 hosts, by the counts above. The first layout waits for the crowd. With 400 workers on 12 cores it had 8 workers before, and all 400 after.
 - **One reading** (`checkpoint/one_reading.py`). The checks still ask for what they need, and a stage of the start answers them from one reading.
   A plain cache would be wrong: the ledger's reader asks twice for an absent entry, to tell a race from damage.

@@ -5,7 +5,7 @@ a lease that followed the status, its own notes, and which files it lacked. Each
 a backup that nobody recognises, a moved run, and several kinds of copy.
 
 **Result.** A launch is an entry in the ledger. A host joins one by a proof, or appends the next. [The manual](details/cluster.md#how-a-host-enters-the-run) has the rules,
-and `agent/launching.py` the code. Eight of the nine are closed. [The ninth](bugs/late-mount-and-an-emptied-etcd.md) remains only for a mount that a script makes.
+and `agent/joining/launching.py` the code. Eight of the nine are closed. [The ninth](bugs/late-mount-and-an-emptied-etcd.md) remains only for a mount that a script makes.
 
 ## Who takes the proof
 
@@ -34,7 +34,7 @@ A firewall refuses too, so a refusal from another machine counts only if the sta
 Three wrong guesses were found by the audit's episodes and by older reproducers:
 
 - **Silence in etcd and in the status is not death.** In `misfit_newcomer` the coordinator is killed while the other hosts are cut off from etcd, and the newcomer from them.
-  They hold the state and write nothing, so a newcomer with a mistyped flag would have superseded them, and they would have exited 2. Hosts without a coordinator now rewrite one small file (`agent/beacon.py`).
+  They hold the state and write nothing, so a newcomer with a mistyped flag would have superseded them, and they would have exited 2. Hosts without a coordinator now rewrite one small file (`agent/joining/beacon.py`).
   Each writes only if nobody else has since its last look: 100 hosts make 3 writes in 300 looks. The host that has just launched does the same, or a slow listing of a long history would let the others supersede it, for ever.
 - **A port that accepts may be more than a frozen process.** With only the agents frozen, a newcomer with another `--deadline` waited, launched, and cost the run its steps, which 11de66a had kept.
   Such a host now also tries the launch's handshake on those ports. A worker that completes it is running, and the newcomer exits 2 at once.
@@ -43,8 +43,8 @@ Three wrong guesses were found by the audit's episodes and by older reproducers:
 
 ## What was meant to go, and stayed
 
-- **`agent/standing.py`** lost its rules for other flags. Its rule for size stays. A member that was cut off trains alone, forgets the others, and is not weak if it wins an election. That has nothing to do with newcomers.
-- **A lone first host still gives way** (`provisional` in `agent/last_entry.py`). Without that, one new host with a late mount would lock the whole cluster out after etcd was emptied.
+- **`agent/following/standing.py`** lost its rules for other flags. Its rule for size stays. A member that was cut off trains alone, forgets the others, and is not weak if it wins an election. That has nothing to do with newcomers.
+- **A lone first host still gives way** (`provisional` in `agent/joining/last_entry.py`). Without that, one new host with a late mount would lock the whole cluster out after etcd was emptied.
 
 ## Telling a bare mount point from a new directory
 

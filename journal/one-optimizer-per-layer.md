@@ -30,7 +30,7 @@ loses bits, and `state_dict` numbers the parameters where we need names.
 ## The preflight
 
 The planner cuts the model by measured time and memory, but no process may hold the whole model. So the preflight builds and runs each layer in
-a short-lived forked process, on the real outputs of the layer before it (`agent/preflight_runner/runner.py`, `preflight/profiling/probe.py`). The
+a short-lived forked process, on the real outputs of the layer before it (`agent/checking/preflight_runner/runner.py`, `preflight/profiling/probe.py`). The
 same passes hash what the layer computes, and find what cannot be made exact.
 
 | preflight of the example GPT, three runs | processor time | a layer that crashes, hangs or is far too big |

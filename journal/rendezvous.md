@@ -58,4 +58,4 @@ hears nothing marks the claim as doubted, and stands for election if the coordin
   That fix was wrong at first. The simulation froze the new coordinator for 0.42 s of that wait, and it evicted a healthy
   host (seed 894). The coordinator's own freezes no longer count towards the wait (080a1fb).
 - **A `join` that missed the end of a `run` waited for ever,** since the run's etcd had ended with it. A `join` that started
-  later still waited a minute for etcd and was refused. Both now read from the store that the run has ended (`FinishWatcher` in `agent/event_feed.py`).
+  later still waited a minute for etcd and was refused. Both now read from the store that the run has ended (`FinishWatcher` in `agent/following/event_feed.py`).

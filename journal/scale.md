@@ -37,7 +37,7 @@ relays that can fail. We expected to need one at some thousands of hosts.
 | The loss of 125 workers is 125 events, each to 1,000 hosts. | Events go in batches, and none twice. |
 | A worker with no layout yet reported eight times a second. | The coordinator tells it the world size. From 250 up, `timeout_scale` lengthens the periods of heartbeats, pings, checks and plans. |
 | Each worker rewrote its evidence every 5 s, and wrote a shard of each checkpoint. Every starting host lists those files. | Evidence is written every 20 s at 1,000, and a small stage has 16 writers. |
-| All hosts asked etcd and stood for election at once. With 256 hosts that took two elections. | Eight preferred candidates stand, after any hosts without workers. The rest ask etcd one after another (`agent/election_backoff.py`). It then took one election, but no less time: 5.1 s against 5.2. |
+| All hosts asked etcd and stood for election at once. With 256 hosts that took two elections. | Eight preferred candidates stand, after any hosts without workers. The rest ask etcd one after another (`agent/following/election_backoff.py`). It then took one election, but no less time: 5.1 s against 5.2. |
 | While 250 hosts started, a new host twice took the leadership from a live coordinator. We think that the coordinator's lease had lapsed. | In a large run the coordinator has twice the lease, and a starting host backs off when etcd is slow. We also gave etcd a core, so this was not tested alone. |
 
 Three more changes were precautions, since on some networks a first packet takes seconds and one machine cannot show

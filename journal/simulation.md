@@ -87,7 +87,7 @@ A second reader went through each place where a fault had been taken out or a ch
 | Flipped bits in runs with wrong updates | The flip may take away the only witness | Too wide. Bits flip again where every data-parallel group has three workers |
 | `healthy` in any run with a fault of etcd | A failover needs etcd | Too wide. One case stays excused: etcd is down in a run whose coordinator dies or freezes. An etcd that is emptied during an election was excused too, until [the work on failover](failover.md) |
 | The planted bug "a lost command is not repeated" | Evicting workers that hear nothing lets such a run finish | The run finishes by evicting a healthy worker. `healthy` now sees that, and at once found a real bug |
-| Hosts that look for a coordinator slowly, and a coordinator that wakes slowly | The real ones are quicker | Right: the models' waits are those of `agent/coordinator_client.py` and `coordinator/lease.py` |
+| Hosts that look for a coordinator slowly, and a coordinator that wakes slowly | The real ones are quicker | Right: the models' waits are those of `agent/following/coordinator_client.py` and `coordinator/lease.py` |
 
 ## The last runs
 

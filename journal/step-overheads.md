@@ -22,7 +22,7 @@ points.
 | 133 ms a step in deferred weight-gradient passes | split [only the last few](schedules.md) backward passes | about 60 ms |
 | the sum took 32-42 ms a step on a processor without AVX-512 | round by two additions of doubles, which AVX2 can do; skip conversions for plain gradients | 22 ms; the bare loop, built for AVX2, went from 78 to 7 ms |
 | activations far beyond the TLB | huge pages for malloc; the ideal and the peers get them too | 0.691 to 0.719 against an ideal without them |
-| the slowest worker of a step was 10-17% above the mean, and seldom the same one | the agent rotates its workers over its cores every 50 ms (`agent/core_rotation.py`) | waits fell from 216 to 141 ms; 0.712 to 0.739 |
+| the slowest worker of a step was 10-17% above the mean, and seldom the same one | the agent rotates its workers over its cores every 50 ms (`agent/processes/core_rotation.py`) | waits fell from 216 to 141 ms; 0.712 to 0.739 |
 | other threads took 52 ms a step, and kept training from its core for 53 | the training thread receives messages itself; frames under 1 MiB are copied, not sent zero-copy | 27 and 33 ms; 0.735 to 0.749, though 0.736 to 0.721 in a noisier race |
 | three hashes of the state, 4.5-6.5 ms each | short cuts for plain tensors | 3.8-4.5 ms each |
 

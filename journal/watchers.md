@@ -4,7 +4,7 @@ Twelve open bugs were late, false or repeated evictions, with one cause. Only a 
 During an election nobody watched the workers, and the successor guessed their silences from [a roster](deadline.md). Each guess had its own correction:
 hurried elections, pauses that counted in part, last chances, and peers that vouched. An independent audit still saw an eviction after 7.1 s, at a deadline of 5 s.
 
-Now the clocks are a replicated table (`coordinator/sightings.py`), and three hosts evict from it while the coordinator does not (`agent/watcher.py`).
+Now the clocks are a replicated table (`coordinator/sightings.py`), and three hosts evict from it while the coordinator does not (`agent/following/watcher.py`).
 
 ## The options
 
@@ -60,7 +60,7 @@ and 8.56 s at 5 s when the second of two coordinators froze among three hosts. Y
 | A host whose connection has closed loses its vote | A firewall closes connections too, and a frozen host does not. |
 | The doubt on the claim shows the largest side | The first doubter wins, and an election erases the doubt. The evidence is complete only after three doubt timeouts, or 2.1 s of 2. |
 | Deputies take over from lost watchers, and publish their addresses | All hosts would begin at once, and dial each other. |
-| **Each side posts the workers that it misses** | Chosen, and the only one that we built (`agent/notices.py`). |
+| **Each side posts the workers that it misses** | Chosen, and the only one that we built (`agent/following/notices.py`). |
 
 A host posts after 0.3 deadlines without a sound coordinator, unless a watcher calls it and so speaks for it. A calm run posts nothing, and a plain failover a few notices of three hosts.
 A worker is evicted if all notices miss it, and no coordinator out of reach has cleared a doubt of late. That replaced etcd's casting vote in an even split.

@@ -4,7 +4,7 @@
 
 **Decision.** There is one order, `Rank`: can train, reaches the store, workers, and last seniority. There is also one way to replace a coordinator. A host's doubt carries its side's rank, and a live coordinator lets it stand only if that is strictly higher than its own.
 
-A coordinator measures its rank (`coordinator/side.py`), and tells its hosts in each answer. A side without a coordinator can only estimate (`agent/standing.py`):
+A coordinator measures its rank (`coordinator/side.py`), and tells its hosts in each answer. A side without a coordinator can only estimate (`agent/following/standing.py`):
 
 | part | estimate |
 |---|---|

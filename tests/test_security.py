@@ -29,7 +29,7 @@ from tests.support.browser import fetch
 from tests.support.harness import GPT, JOBS, PATIENCE, ROOT, Bits, Command, sets, unbroken
 from tests.support.loopback import KEYS, TOKEN, RawPeer, network_of
 from tests.support.servers import EtcdCluster, S3Server, eventually
-from unbroken.agent.last_entry import Memory
+from unbroken.agent.joining.last_entry import Memory
 from unbroken.checkpoint import ledger
 from unbroken.checkpoint.records.run import read_run, read_status, stored_run
 from unbroken.checkpoint.store import StoreError, open_store

@@ -6,7 +6,7 @@ Severity: crash or hang. Status: fixed.
 
 **Cause.** Neither value was checked, and `--bind` was advertised as it was.
 
-**Fix.** `agent/addresses.py` refuses a malformed `--advertise`, and replaces an interface with its address. A starting host then connects to itself. If that fails, it may join a live run, with a warning, but never stands for election. An address that cannot be dialled counts as unreachable.
+**Fix.** `agent/joining/addresses.py` refuses a malformed `--advertise`, and replaces an interface with its address. A starting host then connects to itself. If that fails, it may join a live run, with a warning, but never stands for election. An address that cannot be dialled counts as unreachable.
 
 [Launches](../launches.md) have since replaced that code.
 

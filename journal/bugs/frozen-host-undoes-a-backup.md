@@ -9,7 +9,7 @@ It reported a wrong step, and could never be resumed. With the same job, the his
 
 **Cause.** `--forget-run` only rewrote etcd's entry. To the run, the woken host was just further.
 
-**Fix.** The flag now begins a timeline after the one that it forgets, as [`--from-save` does](old-host-undoes-from-save.md), and before the entry changes (`agent/going_back.py`).
+**Fix.** The flag now begins a timeline after the one that it forgets, as [`--from-save` does](old-host-undoes-from-save.md), and before the entry changes (`agent/joining/going_back.py`).
 The first version of this let a woken process write one segment of its log into the backup, which failed `verify`. So the timeline also discards the steps that the backup lacked.
 
 [Launches](../launches.md) have since replaced that code.

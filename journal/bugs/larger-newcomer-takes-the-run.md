@@ -6,7 +6,7 @@ Severity: lost work. Status: fixed.
 
 **Found by.** Its author, while fixing [a smaller newcomer](newcomer-with-other-flags-ends-the-run.md).
 
-**Cause.** Size decides which side is the run (`agent/standing.py`). A host with other flags stands only after the run has shown no life for 10 s, and then looks just like a deliberate restart after a kill.
+**Cause.** Size decides which side is the run (`agent/following/standing.py`). A host with other flags stands only after the run has shown no life for 10 s, and then looks just like a deliberate restart after a kill.
 
 **Earlier attempts.** An attempt (c671ed7) let the old hosts challenge the newcomers once, and keep the run if most of them reported and were further. It [caused worse bugs](sleeper-takes-a-restarted-run.md), and was undone.
 

@@ -11,7 +11,7 @@ The real store's checkpoints are untouched.
 
 **Cause.** Only etcd remembered which run belongs in `--dir`.
 
-**Fix.** A host waits for any mount at or above `--dir` that `/etc/fstab` or an enabled systemd unit names (`agent/mounts.py`).
+**Fix.** A host waits for any mount at or above `--dir` that `/etc/fstab` or an enabled systemd unit names (`agent/joining/mounts.py`).
 Each `join` also notes the last entry of the ledger on its own disk. If etcd has no entry, the note takes its place.
 That at first also refused a user who had deleted both the directory and etcd's data, to begin again. So a host that ends in an orderly way notes the mounts that `--dir` lay on.
 If etcd has no entry and the run is gone from those same mounts, no mount is late, and the note is ignored.

@@ -6,7 +6,7 @@ Severity: crash or hang. Status: fixed.
 
 **Cause.** Flags were compared only with those of whoever coordinated, and a refusal ended a host at once.
 
-**Fix.** The claim and the status name the flags. A starting host that finds others there watches both for 10 s, and exits 2 if either changes, since a killed run's do not. If it wins all the same, the hosts that it refuses compare the size of their run with its own (`agent/standing.py`), and the smaller side exits. A host that slept through an orderly stop always exits.
+**Fix.** The claim and the status name the flags. A starting host that finds others there watches both for 10 s, and exits 2 if either changes, since a killed run's do not. If it wins all the same, the hosts that it refuses compare the size of their run with its own (`agent/following/standing.py`), and the smaller side exits. A host that slept through an orderly stop always exits.
 
 [Launches](../launches.md) have since replaced that code.
 

@@ -8,7 +8,7 @@ Severity: wrong answer. Status: fixed.
 
 **Cause.** The host took three writes of the launch as proof that it had the launch's store. A copy gets those too.
 
-**Fix.** The host writes a random challenge, and joins only once a member has repeated it in `no-coordinator` (`agent/beacon.py`). So writes must pass in both directions.
+**Fix.** The host writes a random challenge, and joins only once a member has repeated it in `no-coordinator` (`agent/joining/beacon.py`). So writes must pass in both directions.
 A copy that is synced both ways passes this, and would pass any other test by files: it differs from a caching mount only in its delays.
 
 **Cost.** The coordinator's host reads one more small file each second. Such a join takes a second or two longer.

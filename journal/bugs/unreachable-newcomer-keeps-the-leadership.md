@@ -6,7 +6,7 @@ Severity: crash or hang. Status: fixed.
 
 **Cause.** A claim was weak only if its coordinator missed most workers, and a newcomer knows of none.
 
-**Fix.** The claim says how many workers its coordinator leads, and under which coordinator they last worked. A host that cannot reach it challenges it if it has never heard of that host's run and is smaller (`agent/standing.py`). The simulation found three relatives, also fixed: a newcomer that wins twice in a row, another host's doubts spoiling every challenge, and two paused newcomers that pass the leadership to and fro.
+**Fix.** The claim says how many workers its coordinator leads, and under which coordinator they last worked. A host that cannot reach it challenges it if it has never heard of that host's run and is smaller (`agent/following/standing.py`). The simulation found three relatives, also fixed: a newcomer that wins twice in a row, another host's doubts spoiling every challenge, and two paused newcomers that pass the leadership to and fro.
 
 **Test.** `tests/simulation/relayed/test_newcomers.py::test_a_newcomer_that_nobody_reaches_gives_way_each_time_it_wins`, which asserts that the newcomer has won and is not weak, and the simulation's seeds from 45,000,000,000.
 

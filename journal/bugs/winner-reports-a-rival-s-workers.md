@@ -8,7 +8,7 @@ Severity: broken promise. Status: fixed.
 
 **Cause.** A host that hears its coordinator never looked in etcd. The winner had etcd, so it trusted itself, and to it those hosts looked dead.
 
-**Fix.** A coordinator says in its roster that it lacks etcd, and its hosts then watch etcd in its place (`_watch_for_a_rival` in `agent/coordinator_client.py`). They go over to a later coordinator if its port accepts a connection.
+**Fix.** A coordinator says in its roster that it lacks etcd, and its hosts then watch etcd in its place (`_watch_for_a_rival` in `agent/following/coordinator_client.py`). They go over to a later coordinator if its port accepts a connection.
 If not, they doubt its claim. A winner that misses most workers lets the doubt stand, and they replace it. [A newcomer that nobody can reach](unreachable-newcomer-keeps-the-leadership.md) misses nobody and clears the doubt, so they stay where they are.
 A winner still reports the workers of a host that is cut off from etcd, or from the winner's larger side. A fault has touched those.
 

@@ -6,7 +6,7 @@ from types import SimpleNamespace as Fields
 import psutil
 import pytest
 
-from unbroken.agent.addresses import Unreachable, find_address
+from unbroken.agent.joining.addresses import Unreachable, find_address
 from unbroken.comm.etcd import Etcd
 
 

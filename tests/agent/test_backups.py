@@ -15,7 +15,7 @@ from tests.simulation.store import Files
 from tests.support.checkpoint_runs import assert_exact, last, run, start, step_on
 from tests.support.harness import PATIENCE, Command
 from tests.support.servers import EtcdCluster, eventually
-from unbroken.agent.last_entry import Memory
+from unbroken.agent.joining.last_entry import Memory
 from unbroken.checkpoint import ledger
 from unbroken.checkpoint.ledger import FencedStore, Ledger
 from unbroken.checkpoint.ledger.changes import Launch
@@ -78,7 +78,7 @@ def test_a_host_that_was_frozen_while_a_backup_was_put_back_rejoins_without_its_
 def test_the_last_checkpoint_is_registered_and_noted_however_soon_the_run_ends(
     tmp_path: Path, etcd: Etcd, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    hook = "import time, unbroken.agent.launch_watch as w\nw.LaunchWatch.run = lambda _: time.sleep(1000)\n"
+    hook = "import time, unbroken.agent.joining.launch_watch as w\nw.LaunchWatch.run = lambda _: time.sleep(1000)\n"
     (tmp_path / "sitecustomize.py").write_text(hook)
     monkeypatch.setenv("PYTHONPATH", str(tmp_path))
     run(tmp_path / "run", "--etcd", etcd.endpoints, command="join", steps=4)

@@ -15,8 +15,8 @@ from tests.support.checkpoint_runs import last, start, step_on
 from tests.support.fault_trial import boss
 from tests.support.harness import JOBS, Command, sets, unbroken
 from tests.support.servers import EtcdCluster, eventually
-from unbroken.agent.fork_client import Child
-from unbroken.agent.spot_checks.dispatcher import CheckDispatcher
+from unbroken.agent.checking.spot_checks.dispatcher import CheckDispatcher
+from unbroken.agent.processes.fork_client import Child
 from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.store import open_store
 from unbroken.comm.messages import Finding

@@ -11,8 +11,8 @@ import msgspec
 import pytest
 import zmq
 
-from unbroken.agent.fork_client import Child
-from unbroken.agent.spot_checks.dispatcher import CheckDispatcher
+from unbroken.agent.checking.spot_checks.dispatcher import CheckDispatcher
+from unbroken.agent.processes.fork_client import Child
 from unbroken.comm.sample_files import new_file
 from unbroken.comm.settings import Cadence, Settings
 from unbroken.comm.sockets import encode

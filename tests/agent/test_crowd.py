@@ -13,9 +13,9 @@ from msgspec.structs import replace
 from tests.simulation.test_findings import CoordinatorHarness
 from tests.support.launches import RUN, TOKEN, host_of
 from tests.support.servers import eventually
-from unbroken.agent import turns
 from unbroken.agent.etcd_server import EtcdServer
 from unbroken.agent.host import Host
+from unbroken.agent.joining import turns
 from unbroken.comm import messages as m
 from unbroken.comm.etcd import EtcdAway
 from unbroken.comm.sockets import Keys

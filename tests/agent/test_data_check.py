@@ -20,11 +20,11 @@ from torch.optim.lr_scheduler import LambdaLR
 from tests.support import inprocess
 from tests.support.unseen import UnseenList
 from unbroken import events
-from unbroken.agent.fork_client import DataCheckRole
-from unbroken.agent.preflight_runner import runner
-from unbroken.agent.preflight_runner.data_check import check_inputs
-from unbroken.agent.preflight_runner.loaded_job import LoadedJob
-from unbroken.agent.preflight_runner.recorded_inputs import InputCheck
+from unbroken.agent.checking.preflight_runner import runner
+from unbroken.agent.checking.preflight_runner.data_check import check_inputs
+from unbroken.agent.checking.preflight_runner.loaded_job import LoadedJob
+from unbroken.agent.checking.preflight_runner.recorded_inputs import InputCheck
+from unbroken.agent.processes.fork_client import DataCheckRole
 from unbroken.checkpoint.records import logs
 from unbroken.checkpoint.records.run import agree_on_rates
 from unbroken.checkpoint.store import Store, open_store

@@ -7,7 +7,7 @@ import pytest
 from tests.support.checkpoint_runs import JOB
 from tests.support.harness import sets, unbroken
 from tests.support.servers import S3Server, eventually
-from unbroken.agent.event_feed import EventFeed
+from unbroken.agent.following.event_feed import EventFeed
 from unbroken.checkpoint.records.logs import history_log, read_terms
 from unbroken.checkpoint.store import open_store
 from unbroken.checkpoint.store.s3 import S3Store

@@ -17,7 +17,7 @@ def test_its_retraction_is_not_left_for_the_next_start(
     run_dir: Path, empty_etcd: Etcd, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     save(store := open_store(str(run_dir)), 0, 10, 20)
-    monkeypatch.setattr("unbroken.agent.launching.record_job_file", Mock(side_effect=Refused("late")))
+    monkeypatch.setattr("unbroken.agent.joining.launching.record_job_file", Mock(side_effect=Refused("late")))
     with pytest.raises(Refused, match="late"):
         enter(host_of(run_dir, empty_etcd.endpoints, "--from-save", 0, "--retract"))
     state = ledger.read(store)

@@ -22,11 +22,11 @@ from tests.checkpoint.test_timelines import save
 from tests.simulation.store import Files
 from tests.support.harness import JOBS, PATIENCE, Command, sets, unbroken
 from tests.support.servers import EtcdCluster, eventually
-from unbroken.agent import finding_notes
-from unbroken.agent.finding_notes import ClusterNotes
-from unbroken.agent.fork_client import Child
-from unbroken.agent.spot_checks.dispatcher import CheckDispatcher
-from unbroken.agent.spot_checks.marking import Marker
+from unbroken.agent.checking import finding_notes
+from unbroken.agent.checking.finding_notes import ClusterNotes
+from unbroken.agent.checking.spot_checks.dispatcher import CheckDispatcher
+from unbroken.agent.checking.spot_checks.marking import Marker
+from unbroken.agent.processes.fork_client import Child
 from unbroken.agent.supervisor import Supervisor
 from unbroken.checkpoint import catalog
 from unbroken.checkpoint.notes import HostNotes
@@ -171,7 +171,7 @@ def train(folder: Path, *flags: object) -> Command:
 
 _LATE_ANSWERS = """
 import time
-from unbroken.agent.spot_checks import checker
+from unbroken.agent.checking.spot_checks import checker
 from unbroken.worker import spot_checks
 
 spot_checks._SHORTEST_WAIT = spot_checks.CHECK_SECONDS = 1000  # For a loaded machine.

@@ -17,8 +17,8 @@ from tests.support.checkpoint_runs import assert_exact, last, start
 from tests.support.harness import PATIENCE, Command
 from tests.support.servers import EtcdCluster, eventually
 from unbroken import events
-from unbroken.agent import going_back
-from unbroken.agent.resuming import _highest_term
+from unbroken.agent.joining import going_back
+from unbroken.agent.joining.resuming import _highest_term
 from unbroken.checkpoint import catalog, ledger, resumes
 from unbroken.checkpoint.ledger import Ledger
 from unbroken.checkpoint.ledger.changes import Bar, KeepEvery

@@ -7,7 +7,7 @@ import pytest
 from tests.agent.test_launch_search import Watcher
 from tests.support.launches import StandInCoordinator, enter, host_of
 from tests.support.servers import eventually
-from unbroken.agent.launch_search import Outcome
+from unbroken.agent.joining.launch_search import Outcome
 from unbroken.checkpoint.store import StoreError
 from unbroken.comm.etcd import Etcd
 

@@ -8,7 +8,7 @@ from tests.support.harness import Command, sets, unbroken
 
 _JOB = """
 import os, pathlib, posix, torch, unbroken
-from unbroken.agent.preflight_runner import layer_probes, runner
+from unbroken.agent.checking.preflight_runner import layer_probes, runner
 
 if posix.environ.get(b"with_lanes".upper()):
     layer_probes._SLOW_SECONDS, runner._room_for_probes = -1, lambda _, memory: (8, 8 * memory)

@@ -12,8 +12,8 @@ from msgspec.structs import replace
 from tests.checkpoint.test_timelines import go_back, save, start
 from tests.support.launches import RUN, TOKEN, enter, host_of, register
 from tests.support.servers import EtcdCluster
-from unbroken.agent import mounts
-from unbroken.agent.last_entry import LastEntry, Memory
+from unbroken.agent.joining import mounts
+from unbroken.agent.joining.last_entry import LastEntry, Memory
 from unbroken.checkpoint import ledger
 from unbroken.checkpoint.ledger import Ledger
 from unbroken.checkpoint.ledger.changes import Launch

@@ -19,11 +19,11 @@ from tests.support.harness import PATIENCE
 from tests.support.launches import RUN, STEPS, TOKEN, StandInCoordinator, enter, host_of, memory_of
 from tests.support.loopback import RawPeer, network_of
 from tests.support.servers import EtcdCluster, eventually
-from unbroken.agent import beacon, launch_search
-from unbroken.agent.beacon import Beacon
 from unbroken.agent.host import Host, retry_until_available
-from unbroken.agent.launch_search import Glimpse, LaunchSearch, Outcome
-from unbroken.agent.worker_processes import machine_name
+from unbroken.agent.joining import beacon, launch_search
+from unbroken.agent.joining.beacon import Beacon
+from unbroken.agent.joining.launch_search import Glimpse, LaunchSearch, Outcome
+from unbroken.agent.processes.worker_processes import machine_name
 from unbroken.checkpoint import ledger
 from unbroken.checkpoint.ledger import Ledger
 from unbroken.checkpoint.ledger.changes import End, GoBack, Keep

@@ -18,8 +18,8 @@ from tests.support.fault_trial import Firing, Trial, pids, settled
 from tests.support.harness import Command, sets, unbroken
 from tests.support.servers import EtcdCluster, eventually
 from tests.support.waiting import wait_until
-from unbroken.agent.setbacks import OutOfMemoryKills, Setbacks
-from unbroken.agent.worker_processes import WorkerProcesses, machine_name
+from unbroken.agent.processes.setbacks import OutOfMemoryKills, Setbacks
+from unbroken.agent.processes.worker_processes import WorkerProcesses, machine_name
 from unbroken.checkpoint.catalog import newest_checkpoint
 from unbroken.checkpoint.store import open_store
 from unbroken.cli import flags
@@ -275,7 +275,9 @@ def test_an_example_that_ends_every_worker_fails_the_job_although_the_steps_befo
 @pytest.fixture
 def quick_restarts(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     (folder := tmp_path / "quick").mkdir()
-    (folder / "sitecustomize.py").write_text("import unbroken.agent.worker_processes as w; w._MAX_BACKOFF = 0.2")
+    (folder / "sitecustomize.py").write_text(
+        "import unbroken.agent.processes.worker_processes as w; w._MAX_BACKOFF = 0.2"
+    )
     monkeypatch.setenv("PYTHONPATH", str(folder))
 
 

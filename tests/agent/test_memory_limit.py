@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from unbroken.agent import memory_limit
+from unbroken.agent.processes import memory_limit
 
 
 @pytest.mark.parametrize("limited", ["", "job", "job/step"])

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from tests.support.checkpoint_runs import run, start
 from tests.support.fault_trial import DEADLINE, Trial, settled
 from tests.support.servers import EtcdCluster, eventually
-from unbroken.agent.last_failure import shared_failure
+from unbroken.agent.joining.last_failure import shared_failure
 from unbroken.checkpoint.ledger import Ledger
 from unbroken.checkpoint.ledger.changes import Launch
 from unbroken.checkpoint.records.run import Status, read_status, standing_failure

@@ -14,7 +14,7 @@ from tests.support.clusters import cluster
 from tests.support.fault_trial import DEADLINE, JOB, Trial, boss, pids, reference, settled
 from tests.support.harness import sets
 from tests.support.servers import EtcdCluster, eventually
-from unbroken.agent.addresses import Unreachable, check_addresses, describe_unreachable
+from unbroken.agent.joining.addresses import Unreachable, check_addresses, describe_unreachable
 from unbroken.checkpoint.records.run import read_status, stored_run
 from unbroken.checkpoint.store import open_store
 from unbroken.cli import flags

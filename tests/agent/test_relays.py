@@ -19,8 +19,8 @@ from tests.support.fault_trial import boss, evicted_in_time, evictions, settled
 from tests.support.harness import Command, unbroken
 from tests.support.loopback import KEYS, network_of
 from tests.support.servers import eventually
-from unbroken.agent.relay import Relay
-from unbroken.agent.routes import RouteSelector, door
+from unbroken.agent.following.relay import Relay
+from unbroken.agent.following.routes import RouteSelector, door
 from unbroken.comm import messages as m
 from unbroken.comm.batching import Bundler, DownstreamBatch, Envelope, Packer, UpstreamBatch, Window
 from unbroken.comm.listener import Listener

@@ -27,7 +27,7 @@ def test_it_gives_up_a_checkpoint_only_if_the_store_stays_full(
         return create(*arguments)
 
     monkeypatch.setattr(type(store), "create", create_if_it_fits)
-    monkeypatch.setattr("unbroken.agent.room_to_launch.FULL_SECONDS", -1 if stays_full else 3600)
+    monkeypatch.setattr("unbroken.agent.joining.room_to_launch.FULL_SECONDS", -1 if stays_full else 3600)
     kept = enter(host_of(run_dir, empty_etcd.endpoints), steps=500).state.saved_steps
     assert len(kept) == 4 - stays_full and {100, 410} <= set(kept)
 
@@ -50,7 +50,7 @@ def test_going_back_makes_room_and_spares_its_checkpoint(
 
     monkeypatch.setattr(type(store), "create", lambda *arguments: if_it_fits(create, *arguments))
     monkeypatch.setattr(type(store), "put", lambda *arguments: if_it_fits(put, *arguments))
-    monkeypatch.setattr("unbroken.agent.room_to_launch.FULL_SECONDS", -1)
+    monkeypatch.setattr("unbroken.agent.joining.room_to_launch.FULL_SECONDS", -1)
     monkeypatch.setattr(catalog, "_read_run", lambda _: None)  # These checkpoints are of no model.
     entered = enter(host_of(run_dir, empty_etcd.endpoints, "--from-save", target), steps=500)
     assert entered.went_back and entered.state.launch and catalog.newest_checkpoint(store).step == target

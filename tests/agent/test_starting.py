@@ -186,7 +186,7 @@ def test_a_later_host_tries_no_backward_pass_of_a_layer_that_it_could_never_hold
 
 _IMPORTS_EARLY = """
 import sys, tempfile, pathlib
-from unbroken.agent.early_imports import import_early
+from unbroken.agent.processes.early_imports import import_early
 from unbroken.device.arithmetic import Arithmetic
 from unbroken.numerics.job_file import JobFile
 

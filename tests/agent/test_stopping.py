@@ -256,7 +256,7 @@ def test_a_stalled_reader_does_not_keep_a_stopped_host(wait: str, status: int) -
     script = f"""
 import signal
 from unbroken.agent import supervisor
-from unbroken.agent.event_feed import EventFeed
+from unbroken.agent.following.event_feed import EventFeed
 from unbroken.cli.display import display
 
 supervisor._OVERTIME_SECONDS = {0.5 if status else 3600}

@@ -10,7 +10,7 @@ from tests.support.harness import PATIENCE
 
 _FORKS_FOR_EVER = """
 import os
-from unbroken.agent.fork_client import detach
+from unbroken.agent.processes.fork_client import detach
 
 detach(os.getppid())
 while True:

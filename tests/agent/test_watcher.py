@@ -1,6 +1,6 @@
 """A watcher in cases that the simulation seldom or never reaches."""
 
-from unbroken.agent.watcher import Watcher
+from unbroken.agent.following.watcher import Watcher
 from unbroken.comm import messages as m
 from unbroken.coordinator.sightings import SightingTable
 

@@ -16,8 +16,8 @@ from tests.support.checkpoint_runs import JOB, last, run, start, step_on
 from tests.support.fault_trial import Trial, settled
 from tests.support.harness import PATIENCE, ROOT, Command, sets, unbroken
 from tests.support.servers import EtcdCluster, eventually
-from unbroken.agent.last_entry import Memory
-from unbroken.agent.startup_checks import claim_directory
+from unbroken.agent.joining.last_entry import Memory
+from unbroken.agent.joining.startup_checks import claim_directory
 from unbroken.checkpoint import catalog
 from unbroken.checkpoint.records.run import Status, read_run, read_status, stored_run, write_status
 from unbroken.checkpoint.store import open_store
@@ -242,7 +242,7 @@ def test_checkpoints_go_on_if_the_coordinator_s_host_loses_its_mount_and_another
 
 
 def test_no_run_begins_under_an_s3_prefix_that_may_not_be_listed(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr("unbroken.agent.startup_checks.open_store", lambda *_, **__: None)
-    monkeypatch.setattr("unbroken.agent.startup_checks.read_run", lambda _: None)
+    monkeypatch.setattr("unbroken.agent.joining.startup_checks.open_store", lambda *_, **__: None)
+    monkeypatch.setattr("unbroken.agent.joining.startup_checks.read_run", lambda _: None)
     with pytest.raises(Refused, match="backslash"):
         claim_directory(open_store("/"), "s3://bucket/a\\b", ExitStack(), alone=False)

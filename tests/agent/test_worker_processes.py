@@ -5,7 +5,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from unbroken.agent.worker_processes import WorkerProcesses
+from unbroken.agent.processes.worker_processes import WorkerProcesses
 from unbroken.errors import UnbrokenError
 
 

@@ -15,8 +15,8 @@ from tests.checkpoint.test_timelines import clean, current, mark, reinstate, sav
 from tests.simulation.store import Files
 from tests.support.harness import JOBS, sets, unbroken
 from unbroken import events
-from unbroken.agent.preflight_runner.recorded_inputs import InputCheck
-from unbroken.agent.startup_checks import claim_directory
+from unbroken.agent.checking.preflight_runner.recorded_inputs import InputCheck
+from unbroken.agent.joining.startup_checks import claim_directory
 from unbroken.checkpoint import attempts, catalog, forgotten, ledger
 from unbroken.checkpoint.ledger import Ledger, entries
 from unbroken.checkpoint.ledger import changes as c

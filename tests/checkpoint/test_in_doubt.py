@@ -18,7 +18,7 @@ from tests.simulation.test_findings import CoordinatorHarness
 from tests.support.checkpoint_runs import start
 from tests.support.harness import PATIENCE
 from tests.support.servers import eventually
-from unbroken.agent import going_back
+from unbroken.agent.joining import going_back
 from unbroken.checkpoint import attempts, catalog, ledger
 from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.records.run import read_status

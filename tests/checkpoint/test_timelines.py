@@ -13,7 +13,7 @@ from tests.checkpoint.test_capacity import Client, clean_up, commit, written
 from tests.simulation.store import Files
 from tests.simulation.test_findings import CoordinatorHarness
 from tests.support.harness import PATIENCE
-from unbroken.agent import going_back
+from unbroken.agent.joining import going_back
 from unbroken.checkpoint import attempts, catalog, ledger
 from unbroken.checkpoint.ledger import Ledger
 from unbroken.checkpoint.ledger.changes import Doubt, GoBack, Reinstate

@@ -21,8 +21,8 @@ from tests.support.fault_trial import boss
 from tests.support.harness import JOBS, Command, sets, unbroken
 from tests.support.servers import EtcdCluster, eventually
 from tests.support.troubled_stores import Trouble, TroubledDirectory, TroubledS3, troubled_s3
-from unbroken.agent.beacon import Beacon
-from unbroken.agent.startup_checks import claim_directory
+from unbroken.agent.joining.beacon import Beacon
+from unbroken.agent.joining.startup_checks import claim_directory
 from unbroken.checkpoint.catalog import saved_steps
 from unbroken.checkpoint.records.run import Status, read_status, write_status
 from unbroken.checkpoint.store import StoreError, open_store

@@ -16,7 +16,7 @@ from tests.simulation.store import Files
 from tests.simulation.test_findings import CoordinatorHarness
 from tests.support.harness import PATIENCE
 from unbroken import events
-from unbroken.agent import going_back
+from unbroken.agent.joining import going_back
 from unbroken.checkpoint import attempts, catalog, ledger
 from unbroken.checkpoint.ledger import Ledger, entries
 from unbroken.checkpoint.ledger.changes import Doubt, Launch

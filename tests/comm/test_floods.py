@@ -18,7 +18,7 @@ from tests.support.browser import fetch
 from tests.support.harness import ROOT
 from tests.support.loopback import KEYS, TOKEN, RawPeer, network_of
 from tests.support.servers import eventually
-from unbroken.agent.linux import allow_many_descriptors
+from unbroken.agent.processes.linux import allow_many_descriptors
 from unbroken.comm import messages as m
 from unbroken.comm.listener import open_listener
 from unbroken.comm.sockets import Codec, Network

@@ -16,7 +16,7 @@ import torch
 
 from tests.support.loopback import KEYS, network_of
 from tests.support.servers import eventually
-from unbroken.agent.election_backoff import ElectionBackoff, backoff
+from unbroken.agent.following.election_backoff import ElectionBackoff, backoff
 from unbroken.checkpoint.shards import cut
 from unbroken.comm import messages as m
 from unbroken.comm import timings

@@ -4,7 +4,7 @@ import pytest
 
 from tests.simulation.test_findings import CoordinatorHarness, _checkpoint, _state, unseen_for
 from unbroken import events
-from unbroken.agent.election_backoff import backoff
+from unbroken.agent.following.election_backoff import backoff
 from unbroken.checkpoint.ledger.changes import Bar, GoBack
 from unbroken.checkpoint.ledger.state import LedgerState, apply
 from unbroken.comm import messages as m

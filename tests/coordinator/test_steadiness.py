@@ -11,7 +11,7 @@ import pytest
 from msgspec.structs import replace
 from torch import nn
 
-from unbroken.agent.core_rotation import CoreRotation
+from unbroken.agent.processes.core_rotation import CoreRotation
 from unbroken.coordinator.balancer.speeds import Speeds
 from unbroken.numerics.data_order import DataOrder
 from unbroken.plan.layout import Chunk, Layout

@@ -29,10 +29,10 @@ from tests.agent.test_data_check import X, record, stepped
 from tests.data.test_watch import Worker, with_side_effect
 from tests.jobs import files
 from unbroken import events
-from unbroken.agent.preflight_runner import batch_reader, data_check, recorded_inputs
-from unbroken.agent.preflight_runner.batch_reader import BatchReader
-from unbroken.agent.preflight_runner.data_check import DataCheck, LoadedJob
-from unbroken.agent.preflight_runner.recorded_inputs import InputCheck
+from unbroken.agent.checking.preflight_runner import batch_reader, data_check, recorded_inputs
+from unbroken.agent.checking.preflight_runner.batch_reader import BatchReader
+from unbroken.agent.checking.preflight_runner.data_check import DataCheck, LoadedJob
+from unbroken.agent.checking.preflight_runner.recorded_inputs import InputCheck
 from unbroken.checkpoint.ledger import LedgerState
 from unbroken.checkpoint.records import pins
 from unbroken.checkpoint.records.fingerprints import HashList

@@ -89,7 +89,7 @@ def test_the_hash_has_its_known_values_with_and_without_its_kernel(monkeypatch: 
 
 
 def test_a_process_for_cpus_does_not_load_triton() -> None:
-    code = "from unbroken.agent.fork_server import warm_up; warm_up(); import sys; sys.exit('triton' in sys.modules)"
+    code = "import sys, unbroken.agent.processes.fork_server as s; s.warm_up(); sys.exit('triton' in sys.modules)"
     subprocess.run([sys.executable, "-c", code], env=os.environ | {"CUDA_VISIBLE_DEVICES": ""}, check=True)
 
 

@@ -10,7 +10,7 @@ import pytest
 import torch
 
 from tests.support.harness import PATIENCE, ROOT
-from unbroken.agent.fork_client import warm_environment
+from unbroken.agent.processes.fork_client import warm_environment
 from unbroken.device.arithmetic import Arithmetic
 from unbroken.device.cpu import device
 from unbroken.device.interface import get_device

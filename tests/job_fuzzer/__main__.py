@@ -10,7 +10,7 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 from tests.job_fuzzer.generator import Case, generate
-from unbroken.agent.fork_client import warm_environment
+from unbroken.agent.processes.fork_client import warm_environment
 from unbroken.device.arithmetic import Arithmetic
 
 
@@ -42,8 +42,8 @@ def _parse_flags() -> Namespace:
 
 def _judge_all(cases: list[Case], parallel: int, verbose: bool) -> int:
     from tests.job_fuzzer.oracle import judge
-    from unbroken.agent.fork_server import warm_up
-    from unbroken.agent.linux import die_with_parent
+    from unbroken.agent.processes.fork_server import warm_up
+    from unbroken.agent.processes.linux import die_with_parent
 
     warm_up()
     start, counts, failures, error = time.monotonic(), Counter[tuple[str, str]](), 0, 0.0

@@ -21,12 +21,9 @@ from typing import NoReturn
 import psutil
 
 from tests.support.harness import PATIENCE, Event
-from unbroken.agent import (
-    fork_client,
-    fork_server,
-)
 from unbroken.agent import main as agent
-from unbroken.agent.linux import die_with_parent
+from unbroken.agent.processes import fork_client, fork_server
+from unbroken.agent.processes.linux import die_with_parent
 from unbroken.cli.main import main
 
 

@@ -134,7 +134,7 @@ def job(
 ) -> Job:
     """With `first_use`, the shards are pinned as if there were too many for a start to hash."""
     if first_use:
-        from unbroken.agent.preflight_runner import data_check
+        from unbroken.agent.checking.preflight_runner import data_check
         from unbroken.data import watch
         from unbroken.preflight.checks import dataset
 

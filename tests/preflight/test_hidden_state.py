@@ -107,7 +107,7 @@ def test_their_sound_twins_are_accepted() -> None:
 
 CONFINED = """
 import sys, numpy
-from unbroken.agent.preflight_runner import confinement, subprocesses
+from unbroken.agent.checking.preflight_runner import confinement, subprocesses
 
 confinement._COPIED_BYTES = int(sys.argv[2])
 mapped, file = numpy.memmap(sys.argv[1], "u1", "r+"), open(sys.argv[1], "r+b", 0)

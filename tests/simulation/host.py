@@ -9,8 +9,8 @@ from tests.simulation.etcd import ElectionClient
 from tests.simulation.store import Client
 from tests.simulation.worker import OVERRUN, Worker
 from tests.simulation.world import DEADLINE, Process
-from unbroken.agent.standing import Doubt, Standing
-from unbroken.agent.watcher import Watcher
+from unbroken.agent.following.standing import Doubt, Standing
+from unbroken.agent.following.watcher import Watcher
 from unbroken.checkpoint import ledger
 from unbroken.checkpoint.records.logs import highest_term
 from unbroken.checkpoint.store import StoreError
@@ -197,7 +197,7 @@ class Host(Process):
             self.world.after(0, self, self._hurry_heartbeat)
 
     def _tend_watcher(self) -> None:
-        """A stand-in for agent/roll_calls.py. To save time, it ticks as often as an agent only when that can matter."""
+        """A stand-in for roll_calls.py. To save time, it ticks as often as an agent only when that can matter."""
         watcher = self.watcher
         self._tick_watcher()
         watcher.take_evictions()

@@ -101,7 +101,7 @@ TARGETED = {
 RELAYED = range(6 * 10**9, 7 * 10**9)
 """Runs with relays, in which the agents' connections and event batches are simulated too: see relayed/."""
 TAKING_TURNS = RELAYED[5 * 10**8 :]
-"""Of those, runs with so many hosts that they may dial the coordinator only in turns: see agent/routes.py."""
+"""Of those, runs with so many hosts that they may dial the coordinator only in turns: see agent/following/routes.py."""
 ON_RELAYS = (
     *("kill_relay", "unplug_relay", "freeze_relay", "hiccup_relay", "starve_relay", "relay_leaves", "elect_relay"),
     *("cut_relay", "cut_trunk", "cut_relay_from_some", "reset_trunk", "lose_both_relays", "stall_behind_relay"),

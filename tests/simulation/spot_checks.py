@@ -100,7 +100,7 @@ class SpotChecks:
                 line.post(line.machine.hear_checks, host.name, state, len(host.workers))
 
     def _tend(self, host: Host, before: m.HostChecks) -> m.HostChecks:
-        """What agent/spot_checks/ does in one round of the agent's loop."""
+        """What agent/checking/spot_checks/ does in one round of the agent's loop."""
         answered = [check for check in self._open if check.host is host and check.answer_at <= host.awake]
         for check in answered:
             self._open.remove(check)

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any
 from greenlet import getcurrent
 
 from tests.simulation.world import DEADLINE, Process, Violation, World
-from unbroken.agent.last_entry import LastEntry, Memory
+from unbroken.agent.joining.last_entry import LastEntry, Memory
 from unbroken.checkpoint.store import StoreError
 from unbroken.comm.etcd import Entry
 

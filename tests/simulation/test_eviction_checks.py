@@ -9,7 +9,7 @@ from tests.simulation.script import Script, scenario
 from tests.simulation.test_known_issues import cut_off_etcd, training
 from tests.simulation.world import DEADLINE, Violation
 from unbroken import events
-from unbroken.agent.watcher import Watcher
+from unbroken.agent.following.watcher import Watcher
 from unbroken.coordinator.effects import Emit
 from unbroken.coordinator.liveness import EvictionLog, Reason
 from unbroken.coordinator.membership import Membership

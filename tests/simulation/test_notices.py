@@ -9,7 +9,7 @@ from tests.simulation.script import JITTERS, Script, scenario
 from tests.simulation.test_known_issues import expect, happens, training
 from tests.simulation.world import DEADLINE
 from unbroken import events
-from unbroken.agent.notices import NoticeBoard
+from unbroken.agent.following.notices import NoticeBoard
 from unbroken.coordinator.mandate import Mandate
 from unbroken.plan.layout import LayoutConfig
 

@@ -11,7 +11,7 @@ from tests.simulation.run import simulate
 from tests.simulation.script import JITTERS, Script, scenario
 from tests.simulation.world import DEADLINE, Violation
 from unbroken import events
-from unbroken.agent.standing import Standing
+from unbroken.agent.following.standing import Standing
 from unbroken.comm import messages as m
 from unbroken.plan.layout import LayoutConfig
 

@@ -158,7 +158,7 @@ def _newest_listed(store: Store) -> Manifest | None:
 @pytest.mark.parametrize(
     ("target", "fake", "check"),
     [
-        ("unbroken.agent.last_entry.Memory.check", lambda *_, **__: None, "second run"),
+        ("unbroken.agent.joining.last_entry.Memory.check", lambda *_, **__: None, "second run"),
         ("unbroken.checkpoint.catalog.newest_checkpoint", _newest_listed, "checkpoints"),
         (
             "unbroken.checkpoint.ledger.FencedStore.put",

@@ -6,7 +6,7 @@ from functools import partial
 from typing import TYPE_CHECKING
 
 from tests.simulation.world import Process, Thread, Violation
-from unbroken.agent import going_back
+from unbroken.agent.joining import going_back
 from unbroken.checkpoint import catalog
 from unbroken.checkpoint.store import Store, StoreError
 from unbroken.errors import Damaged, Refused, WentBack

@@ -13,10 +13,10 @@ from msgspec.structs import replace
 
 from tests.support.harness import PATIENCE
 from unbroken.agent.host import Host
-from unbroken.agent.last_entry import LastEntry, Memory
-from unbroken.agent.launch_search import Glimpse
-from unbroken.agent.launching import Entrance, Membership
-from unbroken.agent.resuming import Announcer
+from unbroken.agent.joining.last_entry import LastEntry, Memory
+from unbroken.agent.joining.launch_search import Glimpse
+from unbroken.agent.joining.launching import Entrance, Membership
+from unbroken.agent.joining.resuming import Announcer
 from unbroken.checkpoint import ledger
 from unbroken.checkpoint.one_reading import OneReadingStore
 from unbroken.checkpoint.records import checked_json

@@ -7,7 +7,7 @@ from collections.abc import Mapping
 from pathlib import Path
 
 from tests.support.harness import PATIENCE, ROOT, sets
-from unbroken.agent.fork_client import warm_environment
+from unbroken.agent.processes.fork_client import warm_environment
 from unbroken.device.arithmetic import Arithmetic
 from unbroken.errors import UnbrokenError
 from unbroken.numerics.job_file import JobFile
@@ -26,8 +26,8 @@ def outcomes(job: Path, cases: Mapping[str, Mapping[str, object]], memory: int =
 
 
 def _outcome(file: JobFile, memory: int) -> Outcome:
-    from unbroken.agent.preflight_runner.runner import preflight
-    from unbroken.agent.preflight_runner.subprocesses import in_child
+    from unbroken.agent.checking.preflight_runner.runner import preflight
+    from unbroken.agent.checking.preflight_runner.subprocesses import in_child
 
     try:
         list(in_child(lambda: "the job", lambda: [preflight(file, PATIENCE, memory)], object, 1, PATIENCE))
@@ -37,7 +37,7 @@ def _outcome(file: JobFile, memory: int) -> Outcome:
 
 
 if __name__ == "__main__":
-    from unbroken.agent.fork_server import warm_up
+    from unbroken.agent.processes.fork_server import warm_up
 
     warm_up()
     path, memory, cases = json.loads(sys.argv[1])

@@ -21,7 +21,7 @@ import pytest
 
 from tests.support.waiting import wait_until
 from unbroken.agent.etcd_server import etcd_binary, reserve_port
-from unbroken.agent.linux import die_with_parent
+from unbroken.agent.processes.linux import die_with_parent
 from unbroken.comm.etcd import Etcd, EtcdAway
 
 Result = TypeVar("Result")

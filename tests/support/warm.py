@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from typing import Self
 
 from tests.support.harness import ROOT, Bits, Event, bits_of
-from unbroken.agent.fork_client import warm_environment
+from unbroken.agent.processes.fork_client import warm_environment
 from unbroken.device.arithmetic import Arithmetic
 
 
@@ -52,7 +52,7 @@ class WarmCommands:
 
 
 def _serve() -> None:
-    from unbroken.agent.fork_server import warm_up
+    from unbroken.agent.processes.fork_server import warm_up
     from unbroken.cli.main import main
 
     warm_up()

@@ -16,8 +16,8 @@ import torch
 from tests.agent.test_findings import Host
 from tests.support.harness import JOBS, sets, unbroken
 from tests.worker.test_trainer import JOB, trainer  # noqa: F401
-from unbroken.agent.spot_checks import checker
-from unbroken.agent.spot_checks.dispatcher import is_sealed
+from unbroken.agent.checking.spot_checks import checker
+from unbroken.agent.checking.spot_checks.dispatcher import is_sealed
 from unbroken.comm import messages as m
 from unbroken.comm.sample_files import await_seal, promise_seal, read_samples, write_samples, write_seal
 from unbroken.comm.settings import CHECK_LAG

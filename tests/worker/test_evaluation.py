@@ -16,7 +16,7 @@ from tests.support.fault_trial import VARIED, Trial, boss, dp_groups, reference,
 from tests.support.harness import JOBS, Event, sets, unbroken
 from tests.support.inprocess import load
 from unbroken import Job, at_step, current_step, events
-from unbroken.agent.event_feed import EventFeed
+from unbroken.agent.following.event_feed import EventFeed
 from unbroken.checkpoint.records.logs import history_log
 from unbroken.checkpoint.store import open_store
 from unbroken.errors import Refused

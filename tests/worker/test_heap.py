@@ -12,7 +12,7 @@ from torch import nn
 
 from tests.support.harness import PATIENCE, ROOT
 from unbroken import Job
-from unbroken.agent.fork_client import warm_environment
+from unbroken.agent.processes.fork_client import warm_environment
 from unbroken.device.arithmetic import Arithmetic
 from unbroken.numerics.accumulator import Bucket
 from unbroken.numerics.model import empty_model

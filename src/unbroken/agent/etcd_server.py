@@ -13,7 +13,7 @@ from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
 
-from unbroken.agent.linux import die_with_parent
+from unbroken.agent.processes.linux import die_with_parent
 from unbroken.comm.system import hurry_session
 from unbroken.comm.token_certificate import CERTIFICATE_FILE, KEY_FILE, SCHEME, write_server_files
 

@@ -11,11 +11,11 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from unbroken import events
-from unbroken.agent.addresses import Unreachable, check_addresses
 from unbroken.agent.etcd_server import EtcdServer
-from unbroken.agent.event_feed import EventFeed
-from unbroken.agent.fork_client import ForkClient
-from unbroken.agent.linux import adopt_orphans, allow_many_descriptors
+from unbroken.agent.following.event_feed import EventFeed
+from unbroken.agent.joining.addresses import Unreachable, check_addresses
+from unbroken.agent.processes.fork_client import ForkClient
+from unbroken.agent.processes.linux import adopt_orphans, allow_many_descriptors
 from unbroken.checkpoint.one_reading import OneReadingStore
 from unbroken.checkpoint.records.run import open_registered
 from unbroken.checkpoint.store import StoreError, open_store

@@ -9,26 +9,27 @@ from functools import partial
 from msgspec.structs import replace
 
 from unbroken import events
-from unbroken.agent import finding_notes, going_back, job_checks, resuming
-from unbroken.agent import startup_checks as checks
-from unbroken.agent.addresses import with_addresses
-from unbroken.agent.connections import AgentConnections
-from unbroken.agent.coordinator_client import CoordinatorClient
-from unbroken.agent.event_feed import FinishWatcher
-from unbroken.agent.fork_client import CheckerRole, ForkClient, RelayRole, WorkerRole
+from unbroken.agent.checking import finding_notes, job_checks
+from unbroken.agent.checking.spot_checks.dispatcher import CheckDispatcher
+from unbroken.agent.checking.spot_checks.marking import Marker
+from unbroken.agent.following.connections import AgentConnections
+from unbroken.agent.following.coordinator_client import CoordinatorClient
+from unbroken.agent.following.event_feed import FinishWatcher
+from unbroken.agent.following.relay import RelayProcess
 from unbroken.agent.host import Host, open_host
-from unbroken.agent.last_entry import Memory
-from unbroken.agent.launch_search import Glimpse
-from unbroken.agent.launch_watch import LaunchWatch
-from unbroken.agent.launching import Entrance, Membership
-from unbroken.agent.mounts import require_configured_mounts
-from unbroken.agent.order_keys import leave_order_key
-from unbroken.agent.relay import RelayProcess
-from unbroken.agent.spot_checks.dispatcher import CheckDispatcher
-from unbroken.agent.spot_checks.marking import Marker
+from unbroken.agent.joining import going_back, resuming
+from unbroken.agent.joining import startup_checks as checks
+from unbroken.agent.joining.addresses import with_addresses
+from unbroken.agent.joining.last_entry import Memory
+from unbroken.agent.joining.launch_search import Glimpse
+from unbroken.agent.joining.launch_watch import LaunchWatch
+from unbroken.agent.joining.launching import Entrance, Membership
+from unbroken.agent.joining.mounts import require_configured_mounts
+from unbroken.agent.joining.order_keys import leave_order_key
+from unbroken.agent.joining.turns import await_turn
+from unbroken.agent.processes.fork_client import CheckerRole, ForkClient, RelayRole, WorkerRole
+from unbroken.agent.processes.worker_processes import WorkerProcesses
 from unbroken.agent.supervisor import StopSignals, Supervisor
-from unbroken.agent.turns import await_turn
-from unbroken.agent.worker_processes import WorkerProcesses
 from unbroken.checkpoint import forgotten
 from unbroken.checkpoint.notes import HostNotes
 from unbroken.checkpoint.records import unmarked

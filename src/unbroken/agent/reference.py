@@ -10,17 +10,18 @@ from typing import cast
 import msgspec
 
 from unbroken import events
-from unbroken.agent import beacon, older_runs, resuming
-from unbroken.agent.fork_server import warm_up
+from unbroken.agent.checking import older_runs
+from unbroken.agent.checking.preflight_runner.runner import open_profiled, preflight
+from unbroken.agent.checking.preflight_runner.subprocesses import NoAnswer, in_child
 from unbroken.agent.init_from import start as init_from
 from unbroken.agent.init_from.copying import copy_checkpoint
 from unbroken.agent.init_from.forked_job import as_forked
 from unbroken.agent.init_from.forked_preflight import for_run
 from unbroken.agent.init_from.mixtures import check_past_turns, record_mixture
-from unbroken.agent.memory_limit import worker_share
-from unbroken.agent.preflight_runner.runner import open_profiled, preflight
-from unbroken.agent.preflight_runner.subprocesses import NoAnswer, in_child
-from unbroken.agent.startup_checks import claim_directory
+from unbroken.agent.joining import beacon, resuming
+from unbroken.agent.joining.startup_checks import claim_directory
+from unbroken.agent.processes.fork_server import warm_up
+from unbroken.agent.processes.memory_limit import worker_share
 from unbroken.checkpoint import attempts, catalog
 from unbroken.checkpoint.ledger import Ledger
 from unbroken.checkpoint.ledger.changes import GoBack

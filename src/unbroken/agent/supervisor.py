@@ -15,13 +15,13 @@ import psutil
 from msgspec.structs import replace
 
 from unbroken import events
-from unbroken.agent.coordinator_client import CoordinatorClient
+from unbroken.agent.checking.spot_checks.dispatcher import CheckDispatcher
+from unbroken.agent.checking.spot_checks.marking import Marker
 from unbroken.agent.etcd_server import EtcdServer
-from unbroken.agent.event_feed import EventFeed, FinishWatcher
-from unbroken.agent.launch_watch import LaunchWatch
-from unbroken.agent.spot_checks.dispatcher import CheckDispatcher
-from unbroken.agent.spot_checks.marking import Marker
-from unbroken.agent.worker_processes import WorkerProcesses
+from unbroken.agent.following.coordinator_client import CoordinatorClient
+from unbroken.agent.following.event_feed import EventFeed, FinishWatcher
+from unbroken.agent.joining.launch_watch import LaunchWatch
+from unbroken.agent.processes.worker_processes import WorkerProcesses
 from unbroken.comm.messages import HostChecks, HostHeartbeat, Incident
 from unbroken.comm.metronome import Metronome
 from unbroken.comm.settings import CHECK_SECONDS, DOUBT_STEPS

@@ -13,10 +13,10 @@ from functools import partial
 
 import msgspec
 
-from unbroken.agent.core_rotation import CoreRotation
 from unbroken.agent.etcd_server import EtcdServer
-from unbroken.agent.fork_client import Child, ForkClient
-from unbroken.agent.linux import adopt_orphans
+from unbroken.agent.processes.core_rotation import CoreRotation
+from unbroken.agent.processes.fork_client import Child, ForkClient
+from unbroken.agent.processes.linux import adopt_orphans
 from unbroken.chaos.faults import Direction
 from unbroken.chaos.launcher import Launch
 from unbroken.chaos.network import VirtualNetwork

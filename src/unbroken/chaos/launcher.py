@@ -14,9 +14,9 @@ import msgspec
 import psutil
 
 from unbroken import events
-from unbroken.agent.fork_client import ForkClient, Role, detach
-from unbroken.agent.linux import enter_namespaces
 from unbroken.agent.main import run_agent
+from unbroken.agent.processes.fork_client import ForkClient, Role, detach
+from unbroken.agent.processes.linux import enter_namespaces
 from unbroken.comm.settings import Settings
 from unbroken.errors import MustStartAgain, UnbrokenError
 
@@ -41,7 +41,7 @@ class _WarmForkClient(ForkClient):
     def _start(self) -> None:
         if self._forked:
             return super()._start()
-        from unbroken.agent.fork_server import run_role, serve
+        from unbroken.agent.processes.fork_server import run_role, serve
 
         self._forked, parent = True, os.getpid()
         self._socket, child_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
@@ -59,7 +59,7 @@ class _WarmForkClient(ForkClient):
 
 def main() -> None:
     """The launcher process: imports PyTorch once, then forks a host for each request, in its own process group."""
-    from unbroken.agent.fork_server import serve, warm_up
+    from unbroken.agent.processes.fork_server import serve, warm_up
 
     chaos = os.getppid()
     warm_up()

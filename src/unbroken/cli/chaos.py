@@ -46,7 +46,7 @@ def register(add_command: AddCommand) -> None:
 
 
 def _chaos(args: Namespace) -> int:
-    from unbroken.agent.memory_limit import worker_share
+    from unbroken.agent.processes.memory_limit import worker_share
     from unbroken.chaos.experiment import ChaosConfig, run_experiment
 
     args.workers = flags.workers(args)

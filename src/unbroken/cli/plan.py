@@ -93,15 +93,15 @@ def _pool(args: Namespace, hardware: "Hardware") -> tuple[list["WorkerSpec"], di
 
 
 def _usual_memory(args: Namespace, hardware: "Hardware", workers_per_host: int) -> int:
-    from unbroken.agent.memory_limit import worker_share
+    from unbroken.agent.processes.memory_limit import worker_share
 
     return int(args.memory or hardware.memory or worker_share(args.device, workers_per_host))
 
 
 def _profile_job(settings: Settings, hardware: "Hardware") -> JobProfile:
-    from unbroken.agent.fork_client import ForkClient
-    from unbroken.agent.job_checks import preflight_job
-    from unbroken.agent.linux import adopt_orphans
+    from unbroken.agent.checking.job_checks import preflight_job
+    from unbroken.agent.processes.fork_client import ForkClient
+    from unbroken.agent.processes.linux import adopt_orphans
 
     adopt_orphans()
     with closing(ForkClient(settings.job.arithmetic)) as fork_client:

@@ -128,7 +128,7 @@ def _start_time() -> float:
 def _run_agent(args: Namespace, token: str) -> int:
     began, args.init_from = _start_time(), _with_fork_flags(args)
     from unbroken.agent.main import run_agent
-    from unbroken.agent.memory_limit import worker_share
+    from unbroken.agent.processes.memory_limit import worker_share
     from unbroken.observe.sidecars import sidecars
 
     settings = flags.host_settings(args, worker_share(args.device, flags.workers(args)))

@@ -19,8 +19,8 @@ def watched(command: Callable[[], int]) -> int:
     """Returns the exit status, in both processes. It is 0 only if `command` has returned. Call it before any thread."""
     import psutil
 
-    from unbroken.agent.job_processes import kill_with_descendants
-    from unbroken.agent.linux import adopt_orphans, die_with_parent
+    from unbroken.agent.processes.job_processes import kill_with_descendants
+    from unbroken.agent.processes.linux import adopt_orphans, die_with_parent
 
     returned, parent = mmap.mmap(-1, 1), os.getpid()
     earlier = psutil.Process().children()  # A shell leaves its `>(tee log)` to the command.

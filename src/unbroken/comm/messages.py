@@ -945,7 +945,7 @@ class Sightings(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 class Watch(msgspec.Struct, frozen=True):
-    """What the coordinator tells a host's failure detector: see agent/watcher.py."""
+    """What the coordinator tells a host's failure detector: see agent/following/watcher.py."""
 
     sightings: Sightings
     watchers: dict[str, str]
@@ -1031,7 +1031,7 @@ class RouteTable(msgspec.Struct, frozen=True):
     coordinator: str = ""
     relays: tuple[str, ...] = ()
     turns: int = 1
-    """Hosts without a relay may dial the coordinator in so many turns: see agent/routes.py.
+    """Hosts without a relay may dial the coordinator in so many turns: see agent/following/routes.py.
 
     That is one for each relay that the run should have, or only one if it has few hosts.
     """

@@ -112,7 +112,7 @@ class Credentials(msgspec.Struct, frozen=True):
     run: str
     token: str
     launch: str = ""
-    """The id of the launch that this host is part of (agent/launching.py)."""
+    """The id of the launch that this host is part of (agent/joining/launching.py)."""
 
     def __repr__(self) -> str:
         return f"Credentials(run={self.run!r})"

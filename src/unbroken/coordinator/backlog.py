@@ -1,7 +1,7 @@
 """Keeps a coordinator that is short of processor time from blaming the workers for its own delays.
 
 While messages pile up, reports are read late and answered late. So the workers look silent and deaf, and they still do
-for a round trip after the coordinator has caught up. The watchers evict the dead meanwhile (agent/watcher.py).
+for a round trip after the coordinator has caught up. The watchers evict the dead meanwhile (following/watcher.py).
 """
 
 import math

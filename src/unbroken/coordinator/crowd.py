@@ -1,6 +1,6 @@
 """Counts the hosts that are starting at the same time, with one key in etcd for each. No guarantee depends on it.
 
-In a crowd a few hosts go first (agent/turns.py), relays are appointed for the others before those come (relays.py),
+In a crowd a few hosts go first (joining/turns.py), relays are appointed for the others before those come (relays.py),
 and the first layout waits for them (rendezvous.py).
 """
 

@@ -1,6 +1,6 @@
 """Leader election: one signed etcd entry, the *claim*, names the coordinator. No step waits for etcd.
 
-A candidate wins by a compare-and-swap on that entry. agent/coordinator_client.py decides when to start a candidate,
+A candidate wins by a compare-and-swap on that entry. coordinator_client.py decides when to start a candidate,
 `stand` in server.py is the candidate, and lease.py keeps the winner's claim alive.
 """
 
@@ -108,7 +108,7 @@ class Leadership:
 
 
 class Notice(msgspec.Struct, frozen=True):
-    """What a host without a sound coordinator posts in etcd: see agent/notices.py."""
+    """What a host without a sound coordinator posts in etcd: see agent/following/notices.py."""
 
     host: str
     time: float

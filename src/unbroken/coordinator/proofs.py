@@ -2,7 +2,7 @@
 
 The host creates an empty file with a random name, and the coordinator or a relay says whether it finds that file.
 It also connects back, since a firewall may let the host call out and nobody call in.
-agent/proof.py is the host's side.
+agent/joining/proof.py is the host's side.
 """
 
 import itertools

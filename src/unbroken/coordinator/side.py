@@ -1,4 +1,4 @@
-"""What a coordinator knows of its own side of a cut. agent/standing.py has the other side's view."""
+"""What a coordinator knows of its own side of a cut. agent/following/standing.py has the other side's view."""
 
 import math
 

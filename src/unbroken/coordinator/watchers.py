@@ -1,4 +1,4 @@
-"""Appoints the watchers (agent/watcher.py), and chooses what each host is told of the sightings."""
+"""Appoints the watchers (agent/following/watcher.py), and chooses what each host is told of the sightings."""
 
 import math
 import zlib

@@ -1,7 +1,7 @@
 """Stops a run of an earlier revision at the first operation whose bits have changed since then.
 
 There is only one arithmetic. Most of its differences from older ones show in a job's fingerprint, or rule a resume out
-(agent/older_runs.py). Those in `Change` may first matter at any step, so the code that has changed reports them here.
+(older_runs.py). Those in `Change` may first matter at any step, so the code that has changed reports them here.
 """
 
 from collections.abc import Callable

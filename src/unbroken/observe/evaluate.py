@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from unbroken.agent import older_runs
+from unbroken.agent.checking import older_runs
 from unbroken.agent.reference import preflight_in_child
 from unbroken.checkpoint import forgotten
 from unbroken.checkpoint.catalog import is_kept, saved_steps

@@ -13,7 +13,7 @@ import torch
 import torch.distributed.checkpoint as dcp
 from torch import nn
 
-from unbroken.agent import older_runs
+from unbroken.agent.checking import older_runs
 from unbroken.agent.init_from.dcp.folder import METADATA
 from unbroken.agent.reference import load_checkpoint, preflight_in_child
 from unbroken.checkpoint.manifest import Manifest

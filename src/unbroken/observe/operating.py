@@ -8,10 +8,10 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 
-from unbroken.agent import beacon
-from unbroken.agent.order_keys import find_order_key
-from unbroken.agent.startup_checks import is_locked
-from unbroken.agent.worker_processes import machine_name
+from unbroken.agent.joining import beacon
+from unbroken.agent.joining.order_keys import find_order_key
+from unbroken.agent.joining.startup_checks import is_locked
+from unbroken.agent.processes.worker_processes import machine_name
 from unbroken.checkpoint import ledger
 from unbroken.checkpoint.ledger.changes import KeepForGood
 from unbroken.checkpoint.records.orders import Order, OrderBox

@@ -7,11 +7,11 @@ from collections.abc import Callable, Iterator, Mapping
 
 from msgspec.structs import replace
 
-from unbroken.agent import older_runs
+from unbroken.agent.checking import older_runs
+from unbroken.agent.checking.preflight_runner.batch_reader import BatchReader
+from unbroken.agent.checking.preflight_runner.recorded_inputs import InputCheck
 from unbroken.agent.init_from.forked_job import as_forked
 from unbroken.agent.init_from.forked_preflight import for_run
-from unbroken.agent.preflight_runner.batch_reader import BatchReader
-from unbroken.agent.preflight_runner.recorded_inputs import InputCheck
 from unbroken.agent.reference import load_checkpoint, preflight_in_child
 from unbroken.checkpoint import ledger
 from unbroken.checkpoint.catalog import check_checkpoint_exists, is_kept, saved_steps

@@ -11,7 +11,7 @@ from typing import Literal
 import msgspec
 import psutil
 
-from unbroken.agent import beacon
+from unbroken.agent.joining import beacon
 from unbroken.checkpoint import forgotten
 from unbroken.checkpoint.catalog import saved_steps
 from unbroken.checkpoint.records import in_doubt

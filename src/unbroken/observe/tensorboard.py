@@ -18,7 +18,7 @@ from tensorboard.compat.proto.event_pb2 import Event as Record
 from tensorboard.summary.writer.record_writer import RecordWriter
 
 from unbroken import events
-from unbroken.agent.linux import die_with_parent
+from unbroken.agent.processes.linux import die_with_parent
 from unbroken.checkpoint.records.logs import Bookmarks, read_new_events, retractions
 from unbroken.checkpoint.store import Store, open_store
 from unbroken.errors import Damaged, UnbrokenError

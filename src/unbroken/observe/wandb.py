@@ -17,7 +17,7 @@ from pathlib import Path
 import wandb
 
 from unbroken import events
-from unbroken.agent.linux import die_with_parent
+from unbroken.agent.processes.linux import die_with_parent
 from unbroken.checkpoint.records.logs import Bookmarks, read_new_events, retractions
 from unbroken.checkpoint.records.run import RunRecord, read_status
 from unbroken.checkpoint.store import Store

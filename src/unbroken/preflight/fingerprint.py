@@ -128,7 +128,7 @@ class PreflightResult(msgspec.Struct, frozen=True):
     """By path, the hashes of the job's own modules and its files of settings."""
     texts: JobTexts = JobTexts()
     code: frozenset[tuple[str, int]] = frozenset()
-    """The pages of the libraries that the layers ran. See agent/preflight_runner/code_pages.py."""
+    """The pages of the libraries that the layers ran. See agent/checking/preflight_runner/code_pages.py."""
     file: JobFile | None = None
     model_record: bytes = b""
     """See `LibraryModel.record`."""
@@ -147,14 +147,14 @@ class PreflightResult(msgspec.Struct, frozen=True):
     outline: Outline | None = None
     """Likewise for `with_layers`. None unless the job has a `model`."""
     older_run: OlderRun | None = None
-    """See agent/older_runs.py."""
+    """See agent/checking/older_runs.py."""
     initial_weights: InitialWeights | None = None
     schedule: int = 0
     """`ForkStart.schedule`. The agent adds it, once the host is in a launch."""
     typical_seconds: float = 0.0
     """What a layer's forward pass took on this host. The profile's times may be another host's."""
     verdict: bytes = b""
-    """For later hosts: see agent/preflight_runner/passed_checks.py. The agent takes it out."""
+    """For later hosts: see agent/checking/preflight_runner/passed_checks.py. The agent takes it out."""
 
 
 def with_schedule_of(job: JobIdentity, other: JobIdentity) -> JobIdentity:

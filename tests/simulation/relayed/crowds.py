@@ -21,7 +21,7 @@ from tests.simulation.run import RelayedRun
 from tests.simulation.script import Script, scenario
 from tests.simulation.world import DEADLINE
 from unbroken import events
-from unbroken.agent import routes
+from unbroken.agent.following import routes
 from unbroken.comm import messages as m
 from unbroken.comm.settings import FAN_IN, Cadence
 from unbroken.plan.layout import LayoutConfig

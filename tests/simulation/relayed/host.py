@@ -13,10 +13,10 @@ from tests.simulation.relayed.sockets import Sockets
 from tests.simulation.relayed.worker import RelayedWorker
 from tests.simulation.store import Client
 from tests.simulation.world import DEADLINE, Process
-from unbroken.agent.connections import AgentConnections
-from unbroken.agent.coordinator_client import CoordinatorClient
-from unbroken.agent.fork_client import CandidateRole
-from unbroken.agent.relay import Relay
+from unbroken.agent.following.connections import AgentConnections
+from unbroken.agent.following.coordinator_client import CoordinatorClient
+from unbroken.agent.following.relay import Relay
+from unbroken.agent.processes.fork_client import CandidateRole
 from unbroken.checkpoint.records.logs import highest_term
 from unbroken.checkpoint.store import StoreError
 from unbroken.comm import messages as m

@@ -8,8 +8,8 @@ import pytest
 from tests.simulation.relayed.crowds import Crowd
 from tests.simulation.world import DEADLINE
 from unbroken import events
-from unbroken.agent import routes
-from unbroken.agent.connections import AgentConnections
+from unbroken.agent.following import routes
+from unbroken.agent.following.connections import AgentConnections
 from unbroken.comm import messages as m
 from unbroken.coordinator import relays
 from unbroken.coordinator.membership import Membership

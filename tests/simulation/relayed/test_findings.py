@@ -11,7 +11,7 @@ from tests.simulation.relayed.host import RelayedHost
 from tests.simulation.run import RelayedRun
 from tests.simulation.scenario import RELAYED
 from tests.simulation.world import DEADLINE
-from unbroken.agent.routes import RouteSelector
+from unbroken.agent.following.routes import RouteSelector
 from unbroken.comm import messages as m
 from unbroken.comm.batching import UpstreamBatch
 

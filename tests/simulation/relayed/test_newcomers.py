@@ -13,7 +13,7 @@ from tests.simulation.scenario import NEWCOMERS
 from tests.simulation.script import JITTERS, Script, scenario
 from tests.simulation.world import DEADLINE
 from unbroken import events
-from unbroken.agent.standing import Standing
+from unbroken.agent.following.standing import Standing
 from unbroken.comm import messages as m
 from unbroken.comm.settings import Cadence
 from unbroken.plan.layout import LayoutConfig

@@ -14,9 +14,9 @@ from tests.simulation.relayed.host import RelayedHost
 from tests.simulation.script import JITTERS, Script, scenario
 from tests.simulation.world import DEADLINE, Violation
 from unbroken import events
-from unbroken.agent import connections
-from unbroken.agent.coordinator_client import CoordinatorClient
-from unbroken.agent.election_backoff import backoff
+from unbroken.agent.following import connections
+from unbroken.agent.following.coordinator_client import CoordinatorClient
+from unbroken.agent.following.election_backoff import backoff
 from unbroken.comm.settings import FAN_IN, Cadence
 from unbroken.coordinator.connections import Connections
 from unbroken.coordinator.coordinator import Coordinator

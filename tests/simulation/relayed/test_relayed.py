@@ -9,7 +9,7 @@ import pytest
 from tests.simulation.planted import Bug
 from tests.simulation.run import simulate
 from tests.simulation.scenario import ON_RELAYS, RELAYED, UNDER_RELAYS, scenario_for, workers_for
-from unbroken.agent.routes import RouteSelector
+from unbroken.agent.following.routes import RouteSelector
 from unbroken.comm import messages as m
 from unbroken.coordinator.connections import Connections
 from unbroken.coordinator.membership import Membership

@@ -1,4 +1,4 @@
-"""What hosts have found in the checks of the layers, for later hosts: see agent/preflight_runner/passed_checks.py.
+"""What hosts have found in the checks of the layers, for later hosts: see preflight_runner/passed_checks.py.
 
 No result depends on these files. A host that finds no verdict for its kind makes all the checks itself.
 """

@@ -16,7 +16,7 @@ from typing import Any
 
 import msgspec
 
-from unbroken.agent.linux import die_with_parent
+from unbroken.agent.processes.linux import die_with_parent
 from unbroken.comm.strangers import Strangers
 from unbroken.observe.dashboard.metrics import metrics
 from unbroken.observe.dashboard.reader import StoreReader

@@ -1,0 +1,30 @@
+"""Carries other hosts' verdicts from the agent to its preflight, which may be running already."""
+
+import os
+from collections.abc import Iterable
+
+import msgspec
+
+from unbroken.agent.processes.linux import read_whole
+
+
+class VerdictFile:
+    """A file in memory, with a line for each verdict. One process adds to it, and another takes from it."""
+
+    def __init__(self, descriptor: int) -> None:
+        self.descriptor = descriptor
+        self.added: set[bytes] = set()
+        self._taken_bytes = 0
+
+    def add(self, verdicts: Iterable[bytes]) -> None:
+        for verdict in verdicts:
+            if verdict not in self.added:
+                self.added.add(verdict)
+                os.write(self.descriptor, msgspec.json.encode(verdict) + b"\n")
+
+    def take_new(self) -> list[bytes]:
+        if os.fstat(self.descriptor).st_size == self._taken_bytes:
+            return []
+        whole_lines = b"".join(read_whole(self.descriptor)[self._taken_bytes :].rpartition(b"\n")[:2])
+        self._taken_bytes += len(whole_lines)
+        return msgspec.json.Decoder(bytes).decode_lines(whole_lines)

@@ -1,0 +1,265 @@
+"""An agent's sockets towards the coordinator, direct or through relays, and the relay that it may run for others."""
+
+import math
+from collections.abc import Callable, Iterator
+
+import msgspec
+import zmq
+
+from unbroken.agent.following.relay import RelayProcess
+from unbroken.agent.following.roll_calls import RollCalls
+from unbroken.agent.following.routes import RouteSelector
+from unbroken.agent.following.watcher import RUNNING, Watcher
+from unbroken.comm import messages as m
+from unbroken.comm.listener import Listener, open_listener
+from unbroken.comm.settings import Settings
+from unbroken.comm.sockets import Connection, Network
+
+_HEAD_START = 0.12
+"""If the second relay reports a new coordinator, the current one is suspected sooner, by this share of the deadline."""
+_UNRELAYED = 0.4
+"""After this share of the deadline with neither an answer nor a roll call from a relay, a host dials the watchers."""
+_IN_FULL = 0.25
+"""After this share of the deadline, the next heartbeat is a full one. The coordinator gives a host up after 0.4."""
+_WATCHER_S_TABLE = 0.09
+"""Deadlines. In a large run, a watcher's whole table goes only with its regular heartbeats."""
+
+
+class AgentConnections:
+    """Sends the agent's heartbeats, and keeps a socket open to each address that its `RouteSelector` may need."""
+
+    def __init__(
+        self,
+        host: str,
+        jitter: float,
+        network: Network,
+        settings: Settings,
+        warn: Callable[[str], None],
+        start_relay: Callable[[], RelayProcess],
+        listen: Callable[[Network], tuple[Listener, str]] = open_listener,
+        place: float | None = None,
+    ) -> None:
+        """With the `place` that the host had in its start, it gets the relay to which its proof has opened a path."""
+        self.jitter = jitter  # In [0, 1). It keeps a large run's hosts from all acting at once.
+        self.poller = zmq.Poller()
+        self.watcher = Watcher(host, settings.deadline)
+        self.coordinator = ""  # The address of the direct connection. Empty while relays carry everything.
+        self.own_coordinator = ""  # The address of the last coordinator that this host started.
+        self.may_relay = True
+        self.was_let_in = False  # Whether the coordinator itself has taken this host's proof.
+        self.heartbeat_due = False  # Whether the next heartbeat should be sent at once.
+        self._network, self._settings, self._warn, self._start_relay = network, settings, warn, start_relay
+        self._selector = RouteSelector(host if place is None else str(place), jitter, settings.deadline)
+        self._lines: dict[str, Connection[m.ToHost]] = {}
+        self._relay: RelayProcess | None = None
+        self._roll_calls = RollCalls(self.watcher, network, self.poller, *listen(network), settings.deadline)
+        self._called_at = -math.inf  # When a relay last passed on a roll call.
+        self._gist: object = None  # What the last full heartbeat said, and where it went.
+        self._sent_in_full_at = 0.0
+        self._sightings_sent: tuple[object, float] = None, 0.0  # Where the whole table last went, and when.
+        self._overdue = False
+        self._tried: list[str] = []  # The relays that got the last heartbeat.
+        self._has_turn = False  # Whether a host of a large run, which could use relays, may now dial the coordinator.
+        self._answered = 0.0
+        """When the current route last answered a heartbeat. Events do not count: they prove only the way down."""
+
+    @property
+    def route(self) -> m.Route | None:
+        """The route that this host's workers should use. None until a coordinator has accepted the host."""
+        return self._selector.taken
+
+    @property
+    def table(self) -> m.RouteTable:
+        return self._selector.known
+
+    @property
+    def relays(self) -> tuple[str, ...]:
+        return self._selector.known.relays
+
+    @property
+    def is_direct(self) -> bool:
+        return self._selector.is_direct
+
+    @property
+    def relaying(self) -> bool:
+        return self._relay is not None and self._relay.address in self.relays
+
+    @property
+    def in_use(self) -> bool:
+        """Whether other hosts are using this host's relay."""
+        return self._relay is not None and self._relay.in_use
+
+    @property
+    def coordinating(self) -> bool:
+        return self.own_coordinator == self.coordinator != ""
+
+    @property
+    def may_dial(self) -> bool:
+        """Whether this host may connect to the coordinator. In a large run, few may at any time."""
+        return self._has_turn or not self._takes_turns
+
+    @property
+    def _takes_turns(self) -> bool:
+        is_one_of_the_few = self.is_direct and (self.route is not None or self.was_let_in)
+        return self.table.turns > 1 and not (is_one_of_the_few or self._needs_direct_route(self.table))
+
+    def learn(self, table: m.RouteTable) -> None:
+        """Takes a table from etcd or the store. The hosts of a small run get theirs from the coordinator itself."""
+        if table.edition != self.table.edition and max(table.turns, self.table.turns) > 1:
+            self._selector.choose(table, self._needs_direct_route(table))
+            self.heartbeat_due = True
+            self._update_sockets()
+
+    def note_own_coordinator(self, address: str) -> None:
+        """etcd may have shown its table a moment earlier, when this host still took it for another's."""
+        self.own_coordinator = address
+        if self.table.coordinator == address:
+            self._selector.choose(self.table, alone=True)
+
+    def connect(self, coordinator: str) -> None:
+        self.coordinator, self.heartbeat_due = coordinator, True
+        self._update_sockets()
+
+    def send(self, heartbeat: m.HostHeartbeat, now: float, is_lost: bool) -> None:
+        selector, watcher, self.heartbeat_due = self._selector, self.watcher, False
+        heartbeat = msgspec.structs.replace(heartbeat, relay=self._relay_offer(), ways=selector.known.edition)
+        stays_direct = selector.known.edition and not (selector.relays or self._takes_turns)
+        heartbeat = watcher.add_to(heartbeat, self._roll_calls.address if stays_direct else "", is_lost)
+        heartbeat = self._without_repeated_sightings(heartbeat, now)
+        self._tried = selector.to_try(now, now - self._answered)
+        addresses = sorted({self.coordinator, selector.address, *self._tried} & self._lines.keys())
+        message = self._shorten(heartbeat, addresses, now)
+        for address in addresses:
+            self._lines[address].send(message)
+        for address in sorted(self._lines.keys() & selector.to_ask(now, now - self._answered)):
+            self._lines[address].send(m.Inquiry(heartbeat.pulse))
+
+    def _without_repeated_sightings(self, heartbeat: m.HostHeartbeat, now: float) -> m.HostHeartbeat:
+        """A large run's whole table costs a coordinator much time, most of all one that is slow to confirm it."""
+        if not heartbeat.sightings or self.table.turns == 1:
+            return heartbeat
+        to, then = self._sightings_sent
+        interval = (_WATCHER_S_TABLE if self.watcher.is_appointed else 1) * self._settings.deadline
+        if to != (self.coordinator, self.route) or now - then > interval:
+            self._sightings_sent = (self.coordinator, self.route), now
+            return heartbeat
+        evicted = (event.worker for event in heartbeat.sightings.unwritten)
+        return msgspec.structs.replace(heartbeat, sightings=self.watcher.table.excerpt(self.watcher.now, evicted))
+
+    def _shorten(self, heartbeat: m.HostHeartbeat, addresses: list[str], now: float) -> m.ToCoordinator:
+        """A relay passes short heartbeats on as one list, which costs the coordinator almost nothing."""
+        pulse, deadline = heartbeat.pulse, self._settings.deadline
+        gist = addresses, list(pulse.silences), msgspec.structs.replace(heartbeat, sent=0.0, pulse=m.Pulse())
+        is_calm = pulse.following and max(pulse.silences.values(), default=0.0) < RUNNING * deadline
+        is_repeat = gist == self._gist and now - self._sent_in_full_at < _IN_FULL * deadline
+        if is_calm and is_repeat and not self.is_direct and addresses == [self._selector.address]:
+            return m.ShortHostHeartbeat(pulse)
+        self._gist, self._sent_in_full_at = gist, now
+        return heartbeat
+
+    def receive(self, now: float) -> Iterator[tuple[str, m.EventBatch | m.Ping | m.Refusal]]:
+        if self._relay:
+            self._tend_relay(self._relay, now)
+        for address, connection in list(self._lines.items()):
+            for message in connection.receive() if address in self._lines else ():
+                if isinstance(message, m.Resend):
+                    self.heartbeat_due, self._gist = True, None
+                    if address in self._selector.relays and self.route and address != self.route.address:
+                        self._answered = min(self._answered, now - _HEAD_START * self._settings.deadline)
+                elif isinstance(message, m.RelayState):
+                    self._selector.hear_relay(address, message, now)
+                    is_untried = len(self._tried) < len(self._selector.to_try(now, now - self._answered))
+                    self.heartbeat_due |= is_untried
+                elif isinstance(message, m.RollCall):  # The relay has answered it.
+                    self.watcher.answer(message)
+                    self._called_at = now
+                elif address in self._lines:
+                    yield address, message
+
+    def tend_roll_calls(self, now: float, is_lost: bool) -> None:
+        is_unrelayed = now - max(self._answered, self._called_at) > _UNRELAYED * self._settings.deadline
+        self._roll_calls.tend(self._relay, (self.is_direct or is_unrelayed) and self.may_dial, is_lost)
+
+    def answered(self, address: str, batch: m.EventBatch, now: float) -> bool:
+        """Updates the route from a batch that arrived from `address`. False if the batch is outdated."""
+        selector = self._selector
+        route, direct = m.Route(address, batch.after.generation), address == self.coordinator
+        if selector.is_outdated(route, direct):
+            return False
+        if not batch.catching_up:
+            return True
+        if batch.ways:
+            selector.choose(batch.ways, self._needs_direct_route(batch.ways))
+            self.heartbeat_due = True
+        selector.answered(route, direct, now - (self._answered or now))
+        self._answered = now if selector.taken == route else self._answered or now
+        if selector.taken == route and not direct and not selector.stranded(0):
+            self.coordinator = ""
+        if batch.start_relay and self._relay is None and self.may_relay:
+            self._relay, self.heartbeat_due = self._start_relay(), True
+        if self._relay:
+            self._relay.follow(selector.taken if selector.is_direct else self._route_for_stragglers(route))
+        self._update_sockets()
+        return True
+
+    def dropped(self) -> bool:
+        """Whether the direct connection has closed since the last call."""
+        dropped = [address for address, connection in self._lines.items() if connection.dropped()]
+        for address in dropped:
+            self._selector.dropped(address)
+        return self.coordinator in dropped
+
+    def is_lost(self, now: float, lost_if_direct: bool) -> bool:
+        """Whether to look up the coordinator in etcd. A host behind relays leaves that to them while they answer."""
+        selector, silence = self._selector, now - self._answered
+        was, self._overdue = self._overdue, selector.overdue(silence)
+        self.heartbeat_due |= self._overdue and not was
+        if self._takes_turns:
+            self._await_turn(now, silence)
+        if selector.is_direct:
+            return lost_if_direct
+        if selector.stranded(silence) and not self.coordinator and self.may_dial:
+            self.connect(selector.known.coordinator)
+        return selector.stranded(silence)
+
+    def _await_turn(self, now: float, silence: float) -> None:
+        relays, self._has_turn = self._selector.relays, self._selector.review(now, silence)
+        if self.coordinator and not self._has_turn:
+            self.connect("")
+        elif relays != self._selector.relays:
+            self.connect(self.coordinator)
+
+    def _relay_offer(self) -> str | None:
+        """This host's relay address. Empty if it has no relay but could start one, and None if it will not."""
+        if self.coordinating or not self.may_relay:
+            return None
+        return self._relay.address if self._relay else ""
+
+    def _needs_direct_route(self, table: m.RouteTable) -> bool:
+        """The hosts that will elect the next coordinator connect directly, so that they notice its loss first."""
+        relaying = self._relay is not None and self._relay.address in table.relays
+        return relaying or self.coordinating or table.coordinator == self.own_coordinator or not self._settings.workers
+
+    def _route_for_stragglers(self, route: m.Route) -> m.Route | None:
+        """A relay that has been replaced keeps serving the hosts that have not heard of the change."""
+        return m.Route(self._selector.known.coordinator, route.generation) if self.in_use else None
+
+    def _tend_relay(self, relay: RelayProcess, now: float) -> None:
+        offered = relay.address
+        relay.tend(now, listed=self.relaying)
+        self.heartbeat_due |= relay.address != offered
+        if relay.status is not None:
+            self._relay, self.heartbeat_due = None, True
+        if relay.status:
+            self.may_relay = False
+            self._warn(f"This host's relay ended with status {relay.status}, so another host will relay in its place.")
+
+    def _update_sockets(self) -> None:
+        selector = self._selector
+        wanted = {self.coordinator, *selector.relays, "" if selector.is_direct else selector.address} - {""}
+        for address in sorted(self._lines.keys() - wanted):
+            self.poller.unregister((connection := self._lines.pop(address)).socket)
+            connection.close()
+        for address in sorted(wanted - self._lines.keys()):
+            connection = self._lines[address] = self._network.line(address, m.ToHost)
+            self.poller.register(connection.socket, zmq.POLLIN)

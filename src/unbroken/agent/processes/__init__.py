@@ -1,0 +1,6 @@
+"""The host's processes.
+
+fork_client, fork_server   start every process by forking one that has already imported PyTorch
+worker_processes           starts, watches and restarts the workers; `core_rotation` evens out their speeds
+job_processes, linux       keep the job's processes, and ours, from outliving their agent
+"""
