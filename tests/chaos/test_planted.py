@@ -12,7 +12,7 @@ from tests.support.harness import ROOT
 
 _PLANTED = """
 import sys
-if any(name in " ".join(sys.orig_argv) for name in ("agent.fork_server", "chaos.launcher")):
+if any(name in " ".join(sys.orig_argv) for name in ("agent.processes.fork_server", "chaos.launcher")):
     from unbroken.agent.following import watcher
     from unbroken.coordinator import liveness, membership, rendezvous
     real, done = membership.Membership.stalled, []

@@ -232,7 +232,7 @@ def test_a_second_run_is_refused_although_a_slow_store_delays_the_signs_of_life(
 
     files.changed = lambda path: sleep(6) if path.startswith("probe") else None
     clock.sleep, clock.monotonic = sleep, lambda: clock.now
-    for module in ("agent.startup_checks", "checkpoint.store.probe"):
+    for module in ("agent.joining.startup_checks", "checkpoint.store.probe"):
         monkeypatch.setattr(f"unbroken.{module}.time", clock)
     with ExitStack() as stack, pytest.raises(Refused, match="A run is using"):
         claim_directory(files, str(tmp_path), stack, alone=True)

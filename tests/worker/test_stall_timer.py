@@ -140,7 +140,7 @@ def test_a_worker_that_hangs_as_it_loads_the_job_is_replaced(tmp_path: Path) -> 
 @pytest.mark.parametrize("hang", ["time.sleep(3600)", "ctypes.PyDLL(None).sleep(3600)"], ids=["waits", "holds the GIL"])
 def test_a_host_says_where_its_first_load_of_the_job_hangs_until_a_signal_ends_it(tmp_path: Path, hang: str) -> None:
     (job := tmp_path / "job.py").write_text(f"import ctypes, time\n{hang}\n")
-    play = "from unbroken.agent import fork_client; fork_client._EXPLAIN_SECONDS = fork_client._LONGEST_SILENCE = 0.1\n"
+    play = "from unbroken.agent.processes import fork_client as c; c._EXPLAIN_SECONDS = c._LONGEST_SILENCE = 0.1\n"
     play += "from unbroken.cli.main import main; main()"
     words = [sys.executable, "-c", play, "run", job, "--dir", tmp_path / "run", "--json"]
     with (errors := tmp_path / "errors").open("w") as file, subprocess.Popen(words, stderr=file) as host:
@@ -158,7 +158,7 @@ def test_a_host_says_where_its_first_load_of_the_job_hangs_until_a_signal_ends_i
 def test_a_first_load_that_hangs_is_begun_again(tmp_path: Path) -> None:
     """Twenty explanations stand for over an hour."""
     (job := tmp_path / "job.py").write_text("import time\ntime.sleep(10**6)\n")
-    play = "from unbroken.agent import fork_client; fork_client._EXPLAIN_SECONDS = fork_client._LONGEST_SILENCE = 0.1\n"
+    play = "from unbroken.agent.processes import fork_client as c; c._EXPLAIN_SECONDS = c._LONGEST_SILENCE = 0.1\n"
     words = [sys.executable, "-c", f"{play}from unbroken.cli.main import main; main()", "run", job]
     words += ["--dir", tmp_path / "run", "--json"]
     with (errors := tmp_path / "errors").open("w") as file, subprocess.Popen(words, stderr=file) as host:
