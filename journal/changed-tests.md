@@ -1903,3 +1903,4 @@ An independent reader, a model that wrote none of the changes, read what the tes
 | `reused_buffer.py` | Its stand-in for `send` still passed an argument that went with rerouting, so its test failed. The reader removed that. |
 | `make storm-scale` | No line of its checks or its workload has changed. |
 | The new tests | Each asserts something. Those of the first stall, of late numbers and of a legacy constructor fail at 79db420e. Those of the shares, of slow members, of exchanged relays and of an outvoted machine fail with their mechanism switched off. Ten new cases with real processes passed on an overloaded machine. |
+| The move of `agent/` into folders | Read, and not run. In the tests it changes only names. At 6e2743e7 it had missed some in strings: in `test_failovers.py`, in `test_troubled_stores.py`, and in `chaos/test_planted.py`, which then plants nothing in a fork server. |
