@@ -542,6 +542,7 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 | [A run that was extended kept the rate that its scheduler had for the step after the end](next-rate-outlives-a-new-end.md) | fixed |
 | [A coordinator that was elected after the run had finished evicted healthy workers](successor-evicts-a-finished-run.md) | fixed |
 | [Hosts that started one after another all connected to the coordinator](trickling-crowd-is-not-seen.md) | fixed |
+| [Gemma 3 and ModernBERT, as a `model`, stop at the first batch with padding](late-padding-stops-a-module.md) | **open** |
 | [A count for a log is refused if it shares a dictionary with a setting](count-among-settings-is-refused.md) | **open** |
 | [A `collate` with its own generator was refused with a false cause](own-generator-in-collate-blames-a-layer.md) | fixed |
 | [A copy in spare memory took a worker past `--memory` at a hand-over](copy-in-memory-exceeds-the-limit.md) | fixed |
