@@ -219,9 +219,9 @@ The targets of 0.4, each with its figure, its bottleneck and what to try next:
 
 | target | where it stands | bottleneck | next |
 |---|---|---|---|
-| A start on 500 hosts within 60 s | 51 and 50 s on 497, with one election, no eviction and `bbf2f81a`'s hashes ([where-the-time-goes.md](where-the-time-goes.md)). 1,000 hosts were refused. | Imports and the preflight, 16 to 18 s until 90% have joined, and step 1, which is computed twice in 25 s. | `make storm-scale`, which has not run in full. Then 1,000 hosts. |
-| A failover in 2 s, an eighth of the hosts in 3 s, and 97% through ten faults | 0.9 and about 4 s; 1.8 s; **91%.** Workers compute on through a join ([computing-on.md](computing-on.md)). | A trial of a new layout dies with its coordinator, which cost a fifth of that loss. A successor needs 3 ms for each host. If nearly all relays die at once, healthy workers are evicted. | Let a successor inherit the measured step time of the last layout. Then have only watchers send it their tables. |
-| 70% of the ideal on cluster-512 | 63% in one run on 497 hosts, two-way, and 50% with cluster-1000's work for each worker ([where-the-time-goes.md](where-the-time-goes.md#the-second-table)). A replay of those hosts gives the later changes 66% and 54% at most, and a race on 64 hosts showed no gain ([work-stealing.md](work-stealing.md)). | Passes take 1.3 s a step more than the ideal, through packets and Python with cold caches. The last worker ends 0.7 s after the median, of which better stealing could gain 0.2. | Fewer messages, or a transport without Python. Leave out a host that is suspected again and again, by what it is worth to a run of that size. |
+| A start on 500 hosts within 60 s | 33, 30 and 31 s on 497, with one election and no eviction ([where-the-time-goes.md](where-the-time-goes.md#the-third-table)). 1,000 hosts were refused again. | Step 1, which takes 14 s for 9.3. Then imports and the preflight, 11 s until 90% have joined. | 1,000 hosts. Give step 1 quotas from the preflight's times. |
+| A failover in 2 s, an eighth of the hosts in 3 s, and 97% through ten faults | 0.7 and 1.1 s in the failover's step, but **2.0 and 2.7 s** with the three after it; 1.3 s; 97.5%, in one run ([faults-at-size.md](faults-at-size.md)). **`make storm-scale` fails:** it evicts no healthy worker, but one failover's evictions came after 5.5 s. | A successor measures all speeds anew, and needs 2 to 3 ms for each host. The first relays may be one rack for a quarter of an hour. | Find why those evictions were late, on an idle machine. Let a successor inherit the speeds, and relays merge inventories. |
+| 70% of the ideal on cluster-512 | 68.6% in one run on 497 hosts, two-way, and 58.7% with cluster-1000's work for each worker, where the target is 60% ([where-the-time-goes.md](where-the-time-goes.md#the-third-table)). Those hosts were of another kind than the ones that gave 63% and 50%. That is **1.61 times** PyTorch's best schedule, where the target is 2.0. Stealing alone showed no gain on 64 hosts ([work-stealing.md](work-stealing.md)). | Passes take 1.2 s a step more than the ideal, through packets and Python with cold caches. The last worker ends 0.9 s after the median, of which better stealing could gain 0.2. | Fewer messages, or a transport without Python. Leave out a host that is suspected again and again, by what it is worth to a run of that size. |
 | 1.4 times `bbf2f81a` on llama-12, and 1.2 on local-12 | 1.34 to 1.42, and 1.06 to 1.43. Over torchft: 1.02 to 1.15, and 0.82 to 1.32 ([where-the-time-goes.md](where-the-time-goes.md#on-one-machine)). local-30 and SmolLM2 were not run. | The passes, and the 459 ms that follow the last. A second layout in some runs costs time and memory. | Measure the ideal for longer, and the guards' cost in more pairs. Find the cause of the second layout. |
 | Step 1 within 1.2 times the peer's | Over torchrun: 1.24 to 1.36 on llama-12, 1.24 to 1.44 for a module, 0.7 to 0.9 on local-12, and about 2 on one core. Resumes on several cores take 1.0 to 1.3 times as long ([starting-side-by-side.md](starting-side-by-side.md)). | The last layer's probe and the plain loop, 3 to 5 s after the survey. Each build of a module's layer records the whole model. | Let workers build and compute before the run is registered. Record a module only once in a process. Time SmolLM2. |
 | A shorter all-reduce, and short steps | With its slow members spared, the tail on 128 hosts fell from 490 to 340 ms. short-64 runs 1.01 to 1.11 times as fast as at `79db420e`, where it got 43% on slow hosts against a limit of 77% ([short-steps.md](short-steps.md)). | Hosts whose speed changes within a step, and 15 to 20 ms of a core for each megabyte. Every design left is worth 2% or less in a model. | Race the spared share on cluster-64 and with large buckets. Hand over a late member's slice during the step. |
@@ -250,7 +250,7 @@ Faults:
 - **The simulation never lends sums in shared memory.**
 - **`make rehearse`, the cluster's audit on one machine, has not passed as a whole.** It has had too few cores for its time limits, and four of its checks each misjudge one case ([one-audit-harness.md](one-audit-harness.md)).
 - **One eviction is unexplained.** In a storm on 64 hosts, a worker that may have been healthy was evicted, and we have not examined why ([cluster-64.md](cluster-64.md#notes-on-the-runs-at-582e738)).
-- **A coordinator that gets too little processor time keeps the leadership,** even when another host is idle ([relays.md](relays.md#on-a-real-network)).
+- **A coordinator that gets too little processor time keeps the leadership,** even when another host is idle ([relays.md](relays.md#on-a-real-network)). Only above 250 workers does one on a worker's host hand over to a spare.
 - **A leak of threads is not ruled out.** In `make storm`, one worker once gained three threads, which never happened again, and most relays live too briefly to show a leak ([chaos.md](chaos.md#fewer-threads-and-descriptors)).
 - **The storm's check for leaked file descriptors can raise a false alarm.** A worker in a larger data-parallel group holds more descriptors, and the check cannot tell that from a leak ([chaos.md](chaos.md#still-open)).
 

@@ -1,6 +1,7 @@
 # Faults among hundreds of hosts
 
 On 497 hosts, [ten faults kept 91%](where-the-time-goes.md#ten-faults-a-minute-apart) of the speed, and one failover cost 4 s. This entry has the four causes that the logs and the simulation showed.
+The same faults [now keep 97.5%](where-the-time-goes.md#ten-faults-again). That run cannot show what each change gains: it had no trial, a second spare, and other changes to the step.
 
 ## A trial that never ended
 
@@ -30,7 +31,7 @@ It now invites a host without workers, once that has been a watcher for two dead
 
 The invitation has the revision of the claim in etcd, and the spare simply stands against that. So there is no vacancy, and no other host can win. The first coordinator resigns as it would for any rival.
 Resigning first was the other option: the watchers might then win, and hand over again for ever. A spare that takes over and turns out to be unfit declines for a minute, and twice as long each time.
-**The price** is one failover without its detection.
+**The price** is one failover without its detection. On 497 hosts a worker's host won the election after a restart of all, and the spare's layout came 2.5 s after its claim.
 
 ## Relays in one rack
 
@@ -56,6 +57,9 @@ In the simulation, killing just those 9 of 100 hosts evicts healthy workers. Eve
 | A coordinator that was behind with its reading charged 113 workers with not taking a command, whose answers it had yet to read. | The time for which messages have been unread is taken off, and a turn reads 64 reports where it read up to 512. |
 
 We guessed that each worker's own work on a layout of 1,000 was the cause of the slow loads. Its routes and witnesses took 5.2 ms, and now 1.9 ms, which is little of the 100 ms that a load takes there.
+
+**A third run, at `a38143a5`, still failed,** but evicted no healthy worker, and had the reference's bits. Calm steps took 4.4 s. In one of its two failovers, the lost host's eight workers were evicted after 5.3 to 5.5 s, where 5.1 are allowed.
+The successor was elected after about 2.7 s, and a watcher dated those workers' silence 0.8 s after the fault. We have not found out why, and cannot rule out the changes above.
 
 In the simulation, a successor of 100 hosts whose work takes 14 times as long gathers them with no eviction, which in computing, but not in packets, is like 1,400 hosts. At 20 times it is behind for good. It then evicts after 11 s, when its excuse of two deadlines has run out.
 Relays that look for a successor 0.5 s sooner made 24 of 300 hosts change their relay instead of 137, but the layout came no sooner, so we left that.

@@ -8,7 +8,7 @@ So the tables have cluster-512, and the same hosts with half the batch, which is
 The hosts are virtual and unequal (300 to 1,015 tokens a second in the plain loop), their traffic goes through a tunnel that uses their own core, and their clocks differ by up to some 30 ms.
 
 `python benchmarks/report.py breakdown` makes the tables from a run's traces and the hosts' samples. It also reads the directory of any run that was given `--trace`.
-The raw figures are in [cluster-512.jsonl](../benchmarks/results/cluster-512.jsonl).
+**[The third table](#the-third-table) is the current one.** The raw figures are in [cluster-512.jsonl](../benchmarks/results/cluster-512.jsonl).
 
 ## The first table: `fd492f3f`
 
@@ -159,6 +159,90 @@ The same run went on through ten faults in 575 s. No healthy worker was evicted,
 - **Most returning hosts worked 13 to 21 s after they were ready,** which is two steps. One took four, since the planner first took back a slow host that it had left out. Four of the 63 took five, since a crash fell into their join.
   All of them waited a step for their snapshot, which [they no longer do](computing-on.md).
 
+## The third table
+
+The question: do three starts hold, what is the share of the ideal now, and is 97% of it kept through ten faults? **We asked for 1,000 hosts a third time, and were refused.** So this is `8b996f1e` on 497 workers, two spares and the store.
+
+These hosts are of an older kind, without AVX-512. Their ideal was 327,686 tokens a second (327,857 before and 327,515 after; 381 to 790 for one host), 7% less than that of the earlier ones, and they lost less time to the hypervisor.
+So the figures in brackets, which are the second table's, differ by the hosts too. Each column is one run. The second uses the first one's ideal.
+
+| | cluster-512 (two-way, 4 groups) | half the batch (two-way, 4 groups) |
+|---|---|---|
+| **a step: the mean of 10** | **9.32 s** (9.39) | **5.45 s** (5.93) |
+| the median; the slowest 1% | 9.18; 9.65 s | 5.49; 5.72 s |
+| **the limit** | **6.40 s** | **3.20 s** |
+| share of the ideal | 68.6% (63.4%) | 58.7% (50.2%) |
+| **from the command to step 1;** its limit | **30.2 s** (49.7); 10.3 s | **23.6 s** (37.3); 7.1 s |
+| elections; healthy workers evicted | 1; 0 | 1; 0 |
+| *the start: seconds at which half, 90% and the last host* | | |
+| had checked the job and joined | 10.0, 11.5, 13.4 | 9.4, 10.5, 14.1 |
+| had built its layers and begun (without the last one, and five) | 14.7, 14.7, 14.8 | 13.8, 13.8, 13.8 |
+| had voted on step 1 | 28.8, 29.1, 29.4 | 22.2, 22.6, 22.6 |
+| had voted on it again, with new scales | 29.8, 29.8, 29.9 | 22.9, 23.0, 23.1 |
+| *the mean core until 90% had joined:* computing; sending; on disk; idle | 67%; 0.5%; 0.8%; 32% | 72%; 0.5%; 0.9%; 27% |
+| *a step: ms at which half, 90% and the last worker* | | |
+| had begun | 0, 19, 102 | 0, 19, 216 |
+| had its first input | 139, 274, 773 | 146, 287, 511 |
+| had run its last pass | 8,093, 8,408, 8,995 | 4,418, 4,678, 5,088 |
+| had finished the all-reduce | 8,902, 9,107, 9,159 | 5,052, 5,235, 5,308 |
+| had voted | 8,904, 9,109, 9,213 | 5,054, 5,237, 5,340 |
+| had the decision | 9,269, 9,279, 9,291 | 5,391, 5,406, 5,424 |
+| *the mean worker's wall time until 90% had voted, in ms* | | |
+| computing: passes; checks, the update and the event loop | 7,593 (83%); 63 | 3,930 (75%); 44 |
+| sending: the all-reduce's own work; on disk | 81; 0 | 82; 0 |
+| waiting for the first input; for later ones | 135; 300 (5%) | 140; 302 (8%) |
+| waiting for the all-reduce | 748 (8%) | 575 (11%) |
+| waiting for the decision (and in the whole step) | 189 (346) | 163 (314) |
+| *the mean core in a step:* training; sending; stolen; idle | 73.6%; 7.3%; 3.0%; 14.4% | 64.6%; 8.1%; 2.7%; 22.8% |
+| MB and packets that a host sends in a step | 42; 1,760 | 27; 1,130 |
+| *the critical path, in ms* | 2 hops | 5 hops |
+| its passes at their stage's mean speed; more, on slower hosts | 7,182; 1,503 | 4,387; 492 |
+| gaps between a worker's own passes; tensors on their way | 271; 31 | 144; 56 |
+| from the last pass to the last vote; to the decision; the update | 218; 57; 27 | 252; 51; 29 |
+| *why the last worker of each stage was last: ms more than the stage's mean* | +708 | +548 |
+| more work; a slower host; more waiting | -235; +793; +160 | -28; +427; +152 |
+
+The start's limit is one ideal step, and the 3.9 s of a core that importing PyTorch took.
+
+**Of the 2.9 s above the limit, 1.3 are an idle core, 1.0 the network and the hypervisor, and 0.5 the training thread itself.** The last worker of a stage is still a host that is slow just then, and another one in each step.
+It runs its last pass 0.9 s after the median worker. The all-reduce then adds 0.2 s, where it added 0.4 to 0.5. The targets of 70% and 60% are each missed by about 0.1 to 0.2 s.
+In the start, step 1 is now the larger part: it takes 14 s for 9.3, with cold memory and equal quotas. The last tenth to join ran the plain loop at 92% of the mean speed.
+
+| other runs on those hosts | first layout | step | elections | healthy workers evicted |
+|---|---|---|---|---|
+| the first start, with cold disks | 15.8 s, with 496 | step 1 after 32.8 s | 1 | 0 |
+| a third start | 14.5 s, with 496 | step 1 after 30.8 s | 1 | 0 |
+| all hosts are killed, and restart from a checkpoint | 16.9 s, with 493 | the next after 32.6 s | 1, and then the spare took over | 0 |
+@EARLY@
+@BASE@
+| PyTorch's ZB-V with four stages, on 496 | | 15.05 s over four steps, 42.5% | | |
+
+**Unbroken is 1.61 times as fast as that peer, and the target of 2.0 is missed.** It was met only against 1F1B, and ZB-V with four stages is [much faster than that](faults-at-size.md#the-peer).
+Each of the peer's steps counted the whole batch. In its last one, 46 workers lost their connections to others that had already exited.
+
+@HASHES@
+
+### Ten faults again
+
+The first column's run went on through the same ten faults as before, in 603 s. **It kept 97.5% of its calm speed:** 9.56 s a step against 9.32. That is 97.8% of what the hosts that were up could do.
+No healthy worker was evicted or left out, and nothing was restored. The calm steps vary by 0.2 s, and some between the faults were faster than they, so the margin over 97% is within the noise. This run had two spares, and the last had one.
+
+| fault | evicted after | next layout after | its step; the three after it |
+|---|---|---|---|
+| a crash, twice | 0.04, 0.02 s | 0.6, 0.6 s | 9.6, 9.7 s |
+| a freeze, twice | 4.0, 3.9 s | 2.3, 2.1 s | 10.0, 9.5 s |
+| a cut, one way and both ways | 3.9, 4.0 s | 2.4, 2.1 s | 10.0, 10.3 s |
+| one host at half speed for 30 s | | | 9.0, 9.4, 9.2, 8.9 s |
+| the coordinator crashes, and the other spare wins | | 2.0 s | 10.4; 10.0, 9.8, 9.6 s |
+| that again | | 1.6 s | 10.0; 9.7, 9.9, 9.9 s |
+| 63 hosts crash | 4.0 s | 2.2 s | 12.1 s, where 10.8 is usual without them |
+| they return: ready after 6 to 13 s, and all work two steps later | | | 9.6 s |
+| a single host joins, six times | | | 9.6 to 10.4 s |
+
+- **A failover costs 0.7 to 1.1 s in its own step, but 2.0 to 2.7 s in all,** since the next three steps are each 0.5 s slower. We guess that this is the successor measuring the hosts' speeds anew. It should inherit them.
+- The harness gives 5.4 s for the eighth, which counts against the full capacity from the moment that the hosts were started again. Its own step cost 1.3 s.
+- A join costs about 0.5 s, which is more than that host adds in four minutes.
+
 ## On one machine
 
 One traced run of llama-12 at `371dd1ca`, on 12 cores, while other runs used 12 more. The rows of a step are means over nine steps. Untraced runs of the same series had median steps of 2.8 to 3.7 s.
@@ -190,13 +274,14 @@ SmolLM2 could not be timed, since that machine could not download it.
 
 ## What would break first at 4,000 hosts
 
-These are extrapolations from 497 hosts, with one core for the coordinator.
+These are extrapolations from the third table's 497 hosts, with one core for the coordinator.
 
 | part | measured on 497 | it runs out at about |
 |---|---|---|
-| the store and etcd, in a start | 3.4 to 3.6 of 8 cores | 1,100 hosts. That only slows the start, and a larger store cures it. |
-| **a successor's core, in a failover** | 1.5 s, of which its main thread has 0.9 | **1,400 hosts,** where gathering takes the 4 s after which workers are evicted. The relays' tables add a term that grows with the square. |
-| the coordinator's core, in calm steps | 0.21 to 0.31 | 1,600 to 2,400 hosts |
-| the job | the tail and the all-reduce take 1.2 to 1.4 s at either batch size | At 4,000 hosts the ideal step is 0.74 s, so its share would be near 30%. |
+| the store and etcd, in a start | 3.6 to 4.3 of 8 cores | 1,000 hosts. That only slows the start, and a larger store cures it. |
+| **a successor, in a failover** | 1.1 to 1.5 s from its election to its plan | **1,400 to 2,000 hosts.** That is still 2 to 3 ms for each host, though [the tables no longer grow with the square](faults-at-size.md). In the simulation a successor with the work of 1,400 hosts evicts nobody, and one with that of 2,000 does after 11 s. |
+| the coordinator's core, in calm steps | 0.19 to 0.24 | 2,100 to 2,600 hosts |
+| a plan | 0.2 to 0.4 s, in which the coordinator answers nobody | about 2,000 hosts, where its hosts begin to doubt it |
+| the job | filling the pipeline, the tail and the all-reduce take 1.2 to 1.3 s at either batch size | At 4,000 hosts the ideal step is 0.8 s, so its share would be near 35%. |
 
-So a failover breaks first, and its cost for each host, 3 ms, is what we would cut next.
+So a failover breaks first. Next we would have the relays merge their workers' inventories, which nearly all say the same.
