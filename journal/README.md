@@ -220,7 +220,7 @@ The targets of 0.4, each with its figure, its bottleneck and what to try next:
 | target | where it stands | bottleneck | next |
 |---|---|---|---|
 | A start on 500 hosts within 60 s | 33, 30 and 31 s on 497, with one election and no eviction ([where-the-time-goes.md](where-the-time-goes.md#the-third-table)). 1,000 hosts were refused again. | Step 1, which takes 14 s for 9.3. Then imports and the preflight, 11 s until 90% have joined. | 1,000 hosts. Give step 1 quotas from the preflight's times. |
-| A failover in 2 s, an eighth of the hosts in 3 s, and 97% through ten faults | 0.7 and 1.1 s in the failover's step, but **2.0 and 2.7 s** with the three after it; 1.3 s; 97.5%, in one run ([faults-at-size.md](faults-at-size.md)). **`make storm-scale` fails:** it evicts no healthy worker, but one failover's evictions came after 5.5 s. | A successor measures all speeds anew, and needs 2 to 3 ms for each host. The first relays may be one rack for a quarter of an hour. | Find why those evictions were late, on an idle machine. Let a successor inherit the speeds, and relays merge inventories. |
+| A failover in 2 s, an eighth of the hosts in 3 s, and 97% through ten faults | 0.7 and 1.1 s in the failover's step, but **2.0 and 2.7 s** with the three after it; 1.3 s, or 5.4 s until steps were steady; 97.5%, in one run ([faults-at-size.md](faults-at-size.md)). **`make storm-scale` fails:** it evicts no healthy worker, but one failover's evictions came after 5.5 s. | A successor measures all speeds anew, and needs 2 to 3 ms for each host. The first relays may be one rack for a quarter of an hour. | Find why those evictions were late, on an idle machine. Let a successor inherit the speeds, and relays merge inventories. |
 | 70% of the ideal on cluster-512 | 68.6% in one run on 497 hosts, two-way, and 58.7% with cluster-1000's work for each worker, where the target is 60% ([where-the-time-goes.md](where-the-time-goes.md#the-third-table)). Those hosts were of another kind than the ones that gave 63% and 50%. That is **1.61 times** PyTorch's best schedule, where the target is 2.0. Stealing alone showed no gain on 64 hosts ([work-stealing.md](work-stealing.md)). | Passes take 1.2 s a step more than the ideal, through packets and Python with cold caches. The last worker ends 0.9 s after the median, of which better stealing could gain 0.2. | Fewer messages, or a transport without Python. Leave out a host that is suspected again and again, by what it is worth to a run of that size. |
 | 1.4 times `bbf2f81a` on llama-12, and 1.2 on local-12 | 1.34 to 1.42, and 1.06 to 1.43. Over torchft: 1.02 to 1.15, and 0.82 to 1.32 ([where-the-time-goes.md](where-the-time-goes.md#on-one-machine)). local-30 and SmolLM2 were not run. | The passes, and the 459 ms that follow the last. A second layout in some runs costs time and memory. | Measure the ideal for longer, and the guards' cost in more pairs. Find the cause of the second layout. |
 | Step 1 within 1.2 times the peer's | Over torchrun: 1.24 to 1.36 on llama-12, 1.24 to 1.44 for a module, 0.7 to 0.9 on local-12, and about 2 on one core. Resumes on several cores take 1.0 to 1.3 times as long ([starting-side-by-side.md](starting-side-by-side.md)). | The last layer's probe and the plain loop, 3 to 5 s after the survey. Each build of a module's layer records the whole model. | Let workers build and compute before the run is registered. Record a module only once in a process. Time SmolLM2. |
@@ -256,7 +256,7 @@ Faults:
 
 Speed:
 
-- **The planner's charge on one-way pipelines is fitted to 497 hosts,** and no real run has used it. Is short-64 no slower than at `bbf2f81a`? Only 64 real hosts can say. On those, `799ac894` ran cluster-64 1.06, 1.05 and 1.04 times as fast, in alternating runs of six timed steps with the same hashes.
+- **The planner's charge on one-way pipelines is fitted to 497 hosts,** where it then kept two-way through ten faults. It is untried on more. Is short-64 no slower than at `bbf2f81a`? Only 64 real hosts can say. On those, `799ac894` ran cluster-64 1.06, 1.05 and 1.04 times as fast, in alternating runs of six timed steps with the same hashes.
 - **`unbroken plan` is about 20% too optimistic on separate hosts,** since it times the layers on one host, with no network traffic ([network-price.md](network-price.md)).
 - **The preflight times a large head up to a half too short,** so a first layout can still be corrected after two steps. The run with 8 to 14 layouts has not recurred ([first-layout.md](first-layout.md)).
 - **On local-12, the planner sometimes picks cuts that are 7 to 9% slower** ([step-overheads.md](step-overheads.md#what-is-left)), and about one join in four costs over half a step ([repair.md](repair.md#on-local-12)).

@@ -1903,3 +1903,5 @@ An independent reader, a model that wrote none of the changes, read what the tes
 | `reused_buffer.py` | Its stand-in for `send` still passed an argument that went with rerouting, so its test failed. The reader removed that. |
 | `make storm-scale` | No line of its checks or its workload has changed. |
 | The new tests | Each asserts something. Those of the first stall, of late numbers and of a legacy constructor fail at 79db420e. Those of the shares, of slow members, of exchanged relays and of an outvoted machine fail with their mechanism switched off. Ten new cases with real processes passed on an overloaded machine. |
+
+`tests/simulation/relayed/crowds.py` now also tells the coordinator how many hosts have left the crowd, as the server does. Its checks are unchanged. `test_a_coordinator_that_was_held_up…` is new, and was rewritten once since it passed without its fix.

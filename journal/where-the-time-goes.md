@@ -213,21 +213,23 @@ In the start, step 1 is now the larger part: it takes 14 s for 9.3, with cold me
 | the first start, with cold disks | 15.8 s, with 496 | step 1 after 32.8 s | 1 | 0 |
 | a third start | 14.5 s, with 496 | step 1 after 30.8 s | 1 | 0 |
 | all hosts are killed, and restart from a checkpoint | 16.9 s, with 493 | the next after 32.6 s | 1, and then the spare took over | 0 |
-@EARLY@
-@BASE@
+| both spares crash at 10.4 s, before half have joined | 14.8 s, with 496 | step 1 after 30.4 s | 2, and then a spare took over | 0 |
+| `bbf2f81a`, with its coordinator on the store's eight cores | 26.0 s, with 495 | step 1 after 57.7 s; then 10.90 s over five, 58.7% | 1 | one, whose connection closed in the start |
 | PyTorch's ZB-V with four stages, on 496 | | 15.05 s over four steps, 42.5% | | |
 
 **Unbroken is 1.61 times as fast as that peer, and the target of 2.0 is missed.** It was met only against 1F1B, and ZB-V with four stages is [much faster than that](faults-at-size.md#the-peer).
 Each of the peer's steps counted the whole batch. In its last one, 46 workers lost their connections to others that had already exited.
 
-@HASHES@
+`verify` passed on every run in these tables but the peer's. **`bbf2f81a`'s nine hashes on these hosts are those of all runs of cluster-512,** and its five with half the batch are those of the second column.
+They differ from the earlier tables' hashes, as `bbf2f81a`'s do, since native arithmetic depends on the processor. This commit is 1.17 times as fast as `bbf2f81a` here, in runs that did not alternate.
+One host hung after the peer's run, and missed the spares' crash. In that run step 2 took 15.5 s, with a worker's host as coordinator and the hand-over at its end. We have not looked into that.
 
 ### Ten faults again
 
 The first column's run went on through the same ten faults as before, in 603 s. **It kept 97.5% of its calm speed:** 9.56 s a step against 9.32. That is 97.8% of what the hosts that were up could do.
 No healthy worker was evicted or left out, and nothing was restored. The calm steps vary by 0.2 s, and some between the faults were faster than they, so the margin over 97% is within the noise. This run had two spares, and the last had one.
 
-| fault | evicted after | next layout after | its step; the three after it |
+| fault | evicted after | next layout after | its step; for a failover, the next three |
 |---|---|---|---|
 | a crash, twice | 0.04, 0.02 s | 0.6, 0.6 s | 9.6, 9.7 s |
 | a freeze, twice | 4.0, 3.9 s | 2.3, 2.1 s | 10.0, 9.5 s |
@@ -240,7 +242,7 @@ No healthy worker was evicted or left out, and nothing was restored. The calm st
 | a single host joins, six times | | | 9.6 to 10.4 s |
 
 - **A failover costs 0.7 to 1.1 s in its own step, but 2.0 to 2.7 s in all,** since the next three steps are each 0.5 s slower. We guess that this is the successor measuring the hosts' speeds anew. It should inherit them.
-- The harness gives 5.4 s for the eighth, which counts against the full capacity from the moment that the hosts were started again. Its own step cost 1.3 s.
+- The eighth's own step cost 1.3 s. The harness, which counts until steps are steady again, gives 5.4 s, and 1.6 s for the return.
 - A join costs about 0.5 s, which is more than that host adds in four minutes.
 
 ## On one machine
