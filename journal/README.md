@@ -126,6 +126,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [cheaper-passes.md](cheaper-passes.md) | Splitting a backward pass with one call of autograd, compared with other ways to make passes cheaper. |
 | [gemm.md](gemm.md) | Our own GEMM kernel, for the AMD processors on which PyTorch's is slow. |
 | [lent-sums.md](lent-sums.md) | Replicas on one host read each other's sums where they lie, and a host's or a site's sums leave it once. |
+| [limits-on-one-machine.md](limits-on-one-machine.md) | The guards' cost by alternate steps, wide groups in a storm, and five ways to shorten a step that did not pay. |
 | [reduce-tail.md](reduce-tail.md) | What the all-reduce's tail and the pings cost on real hosts, and the shapes that were tried. |
 | [short-steps.md](short-steps.md) | Where a short step goes on 64 hosts, and what shortens its tail. |
 | [waiting-for-the-slowest.md](waiting-for-the-slowest.md) | Layouts for a large head, the all-reduce within a host, and balancing that did not pay. |
@@ -222,7 +223,7 @@ The targets of 0.4, each with its figure, its bottleneck and what to try next:
 | A start on 500 hosts within 60 s | 51 and 50 s on 497, with one election, no eviction and `bbf2f81a`'s hashes ([where-the-time-goes.md](where-the-time-goes.md)). 1,000 hosts were refused. | Imports and the preflight, 16 to 18 s until 90% have joined, and step 1, which is computed twice in 25 s. | `make storm-scale`, which has not run in full. Then 1,000 hosts. |
 | A failover in 2 s, an eighth of the hosts in 3 s, and 97% through ten faults | 0.9 and about 4 s; 1.8 s; **91%.** Workers compute on through a join ([computing-on.md](computing-on.md)). | A trial of a new layout dies with its coordinator, which cost a fifth of that loss. A successor needs 3 ms for each host. If nearly all relays die at once, healthy workers are evicted. | Let a successor inherit the measured step time of the last layout. Then have only watchers send it their tables. |
 | 70% of the ideal on cluster-512 | 63% in one run on 497 hosts, two-way, and 50% with cluster-1000's work for each worker ([where-the-time-goes.md](where-the-time-goes.md#the-second-table)). A replay of those hosts gives the later changes 66% and 54% at most, and a race on 64 hosts showed no gain ([work-stealing.md](work-stealing.md)). | Passes take 1.3 s a step more than the ideal, through packets and Python with cold caches. The last worker ends 0.7 s after the median, of which better stealing could gain 0.2. | Fewer messages, or a transport without Python. Leave out a host that is suspected again and again, by what it is worth to a run of that size. |
-| 1.4 times `bbf2f81a` on llama-12, and 1.2 on local-12 | 1.34 to 1.42, and 1.06 to 1.43. Over torchft: 1.02 to 1.15, and 0.82 to 1.32 ([where-the-time-goes.md](where-the-time-goes.md#on-one-machine)). local-30 and SmolLM2 were not run. | The passes, and the 459 ms that follow the last. A second layout in some runs costs time and memory. | Measure the ideal for longer, and the guards' cost in more pairs. Find the cause of the second layout. |
+| 1.4 times `bbf2f81a` on llama-12 and 1.2 on local-12, and twice torchft in a storm | 1.52 to 1.67, and 1.04 to 1.09. Over torchft: 1.09 to 1.15, and 1.02 to 1.04; in a storm 2.3 to 3.7 over 16 faults, and 1.65 to 2.18 ([the results](../benchmarks/README.md#on-one-machine)). The guards cost 9 and 6%. | The interpreter around the passes, in many small pieces, and the one micro-batch that spot checks repeat ([limits-on-one-machine.md](limits-on-one-machine.md)). | Run llama-12's storm for 30 faults, and give torchft a longer timeout there. Time the ideal for longer. Profile blocks with the head's rows of zeros. |
 | Step 1 within 1.2 times the peer's | Over torchrun: 1.24 to 1.36 on llama-12, 1.24 to 1.44 for a module, 0.7 to 0.9 on local-12, and about 2 on one core. Resumes on several cores take 1.0 to 1.3 times as long ([starting-side-by-side.md](starting-side-by-side.md)). | The last layer's probe and the plain loop, 3 to 5 s after the survey. Each build of a module's layer records the whole model. | Let workers build and compute before the run is registered. Record a module only once in a process. Time SmolLM2. |
 | A shorter all-reduce, and short steps | With its slow members spared, the tail on 128 hosts fell from 490 to 340 ms. short-64 runs 1.01 to 1.11 times as fast as at `79db420e`, where it got 43% on slow hosts against a limit of 77% ([short-steps.md](short-steps.md)). | Hosts whose speed changes within a step, and 15 to 20 ms of a core for each megabyte. Every design left is worth 2% or less in a model. | Race the spared share on cluster-64 and with large buckets. Hand over a late member's slice during the step. |
 | GPUs | `--device cuda` passes on the stand-in, with tensors lent from device to device, and has never run on a GPU: all requests for one failed ([cuda.md](cuda.md)). | Unknown without a GPU. | `make test-cuda` on a GPU. |

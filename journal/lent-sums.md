@@ -47,7 +47,7 @@ On llama-12, side by side with the commit before, in three pairs with the same b
 | the fullest worker, MiB | 1,425, 1,386 | 1,421, 1,572 after a second layout | 1,452, 1,354 |
 | speed over the commit before | **0.985** | **0.90** | 1.09 |
 
-So the work fell by 35 to 57%, which is 1.6% of an undisturbed step, and **whole runs do not resolve that.** The wait is for the member with the longest micro-batches, and no all-reduce shortens it.
+So the work fell by 35 to 57%, which is 1.6% of an undisturbed step, and **these runs did not resolve that.** [A finer method](limits-on-one-machine.md) later gave 4.3 ± 1.6%. The wait is for the member with the longest micro-batches, and no all-reduce shortens it.
 
 ## Rows by host and by site
 

@@ -7,7 +7,7 @@ We built a finer instrument, found that a storm's cost lies in narrow groups, an
 
 The machine's 32 virtual cores are not independent. With the other 20 idle, the ideal of local-12 was 33,416 tokens a second, and our step took 1.03 s. Minutes before, beside another run, they were 27,772 and 1.31 s.
 The last series had local-12 beside llama-12, whose starts and pauses fell on one contender or another by chance. That is enough for its range of 0.82 to 1.32.
-Now both halves of the machine run the same contender at the same time. In a storm, one half runs us and the other the peer.
+Now both halves of the machine are kept busy: with the same contender, or with us and the peer.
 
 **torchft's storms were unfair to it.** Its first group took step 1 alone, which started the clock, and the others then had to copy its state. Now all wait for each other once.
 
@@ -63,4 +63,4 @@ The last three were measured on a busy machine, and the GEMM there too.
 
 We scaled the head in a real profile. The planner puts a third block beside it once the head takes less than about 2.7 blocks' time, where real steps give 4.7. After two steps the run corrects that, but its peak has then risen by the block's 78 MiB.
 The preflight's ratio is too low, 3.95 in that profile, because only the head gets real gradients, whose [zeros the GEMM skips](zeros-in-gradients.md). The blocks get noise. A busy machine does the rest: it has given 2.4.
-That fits the earlier runs' peaks, but we did not catch such a start again, and changed nothing.
+That fits the earlier runs' peaks, but we changed nothing. One later run had a second layout, whose cuts we did not record.

@@ -161,32 +161,27 @@ The same run went on through ten faults in 575 s. No healthy worker was evicted,
 
 ## On one machine
 
-One traced run of llama-12 at `371dd1ca`, on 12 cores, while other runs used 12 more. The rows of a step are means over nine steps. Untraced runs of the same series had median steps of 2.8 to 3.7 s.
+One traced run each, of `bd7948d4` and `de4b272b`, on 12 cores. The traced rows are means over seven and eight steps. local-12's were late ones, when the rest of the machine was idle. llama-12 had a second layout, and other tenants disturbed it.
 
-| | llama-12 |
-|---|---|
-| **a step: the mean; the median; the slowest** | **4.26; 4.16; 5.03 s** |
-| **its limit:** some 5,200 tokens at the highest ideal of the series, which [is too low](../benchmarks/README.md#on-12-cores-without-faults) | **2.4 s or less** |
-| from the command to `started`; to the layout; to step 1 | 12.0; 13.8; 18.7 s |
-| its limit: the imports and one such step | about 6.5 s |
-| *ms at which half, 90% and the last worker* | |
-| had its first input | 59, 148, 178 |
-| had run its last pass | 3,449, 3,661, 3,796 |
-| had finished the all-reduce | 3,796, 3,921, 3,926 |
-| had voted | 3,874, 4,001, 4,071 |
-| had applied the update | 4,255, 4,284, 4,296 |
-| *the mean worker's wall time until 90% had voted, in ms* | |
-| computing: passes; checks and the event loop | 3,196 (80%); 93 |
-| sending: the all-reduce's own work; on disk | 123; 0 |
-| waiting for inputs; for the all-reduce; for the decision | 199; 247; 142 |
-| *why the last worker of each stage was last: ms more than the stage's mean* | +245 |
-| more work; a slower core; more waiting | -76; +271; +50 |
+| | local-12 | llama-12 |
+|---|---|---|
+| **a step: the mean; the median; the slowest** | **1.26; 1.30; 1.60 s** | **3.73; 3.70; 5.05 s** |
+| **its limit,** at the highest ideal that we measured | **0.74 s** | **about 2.0 s** |
+| *ms at which half, 90% and the last worker* | | |
+| had its first input | 22, 37, 42 | 29, 75, 98 |
+| had run its last pass | 930, 959, 966 | 3,376, 3,639, 3,722 |
+| had finished the all-reduce | 947, 971, 973 | 3,785, 3,885, 3,887 |
+| had voted | 976, 998, 1,008 | 3,820, 3,913, 3,926 |
+| had applied the update | 1,023, 1,029, 1,032 | 4,089, 4,128, 4,152 |
+| *the mean worker's wall time in a step, in ms* | | |
+| computing: passes; checks and the update | 883 (86%); 51 | 2,991 (73%); 249 |
+| sending: the all-reduce's own work | 4 | 126 |
+| waiting for inputs; for the all-reduce; for the decision | 30; 13; 35 | 353; 235; 129 |
+| *why the last worker of each stage was last: ms more than the stage's mean* | +14 | +234 |
+| more work; a slower core or longer examples; more waiting | 0; +12; +1 | -97; +207; +132 |
 
-The cores mostly compute, and the passes alone exceed the limit, since a micro-batch of 4 has more padding than the ideal's. The last worker is another one in each step. From the last pass to the next step takes 459 ms.
-
-**The guards' cost is not resolved.** An ablation without spot checks, the check of the state before a vote, and the hashes of messages and sums ran beside the whole code, in one pair of each setting.
-llama-12 kept 0.86 of its speed, in a run that had a second layout and a peak of 1,581 MiB, and local-12 got 1.05. Without spot checks alone, an earlier pair gave 0.975. Checkers take 4% and 3% of the cores' time, partly when those would be idle.
-SmolLM2 could not be timed, since that machine could not download it.
+The passes alone exceed the limit, through Python, the job's small micro-batch and its padding. From the last pass to the next step takes 66 and 430 ms.
+[limits-on-one-machine.md](limits-on-one-machine.md) has the guards' cost, and what we tried.
 
 ## What would break first at 4,000 hosts
 
