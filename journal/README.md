@@ -223,7 +223,7 @@ The targets of 0.4, each with its figure, its bottleneck and what to try next:
 | A start on 500 hosts within 60 s | 33, 30 and 31 s on 497, with one election and no eviction ([where-the-time-goes.md](where-the-time-goes.md#the-third-table)). 1,000 hosts were refused again. | Step 1, which takes 14 s for 9.3. Then imports and the preflight, 11 s until 90% have joined. | 1,000 hosts. Give step 1 quotas from the preflight's times. |
 | A failover in 2 s, an eighth of the hosts in 3 s, and 97% through ten faults | 0.7 and 1.1 s in the failover's step, but **2.0 and 2.7 s** with the three after it; 1.3 s, or 5.4 s until steps were steady; 97.5%, in one run ([faults-at-size.md](faults-at-size.md)). **`make storm-scale` fails:** it evicts no healthy worker, but one failover's evictions came after 5.5 s. | A successor measures all speeds anew, and needs 2 to 3 ms for each host. The first relays may be one rack for a quarter of an hour. | Find why those evictions were late, on an idle machine. Let a successor inherit the speeds, and relays merge inventories. |
 | 70% of the ideal on cluster-512 | 68.6% in one run on 497 hosts, two-way, and 58.7% with cluster-1000's work for each worker, where the target is 60% ([where-the-time-goes.md](where-the-time-goes.md#the-third-table)). Those hosts were of another kind than the ones that gave 63% and 50%. That is **1.61 times** PyTorch's best schedule, where the target is 2.0. Stealing alone showed no gain on 64 hosts ([work-stealing.md](work-stealing.md)). | Passes take 1.2 s a step more than the ideal, through packets and Python with cold caches. The last worker ends 0.9 s after the median, of which better stealing could gain 0.2. | Fewer messages, or a transport without Python. Leave out a host that is suspected again and again, by what it is worth to a run of that size. |
-| 1.4 times `bbf2f81a` on llama-12 and 1.2 on local-12, and twice torchft in a storm | 1.52 to 1.67, and 1.04 to 1.09. Over torchft: 1.09 to 1.15, and 1.02 to 1.04; in a storm 2.3 to 3.7 over 16 faults, and 1.65 to 2.18 ([the results](../benchmarks/README.md#on-one-machine)). The guards cost 9 and 6%. | The interpreter around the passes, in many small pieces, and the one micro-batch that spot checks repeat ([limits-on-one-machine.md](limits-on-one-machine.md)). | Run llama-12's storm for 30 faults, and give torchft a longer timeout there. Time the ideal for longer. Profile blocks with the head's rows of zeros. |
+| 1.4 times `bbf2f81a` on llama-12 and 1.2 on local-12, and twice torchft in a storm | 1.52 to 1.67, and 1.04 to 1.09. Over torchft: 1.09 to 1.15, and 1.02 to 1.04; in a storm 2.3 to 3.7, but over only 16 faults and with a third of torchft's workers idle, and 1.65 to 2.18 ([the results](../benchmarks/README.md#on-one-machine)). The guards cost 9 and 6%. | The interpreter around the passes, in many small pieces, and the one micro-batch that spot checks repeat ([limits-on-one-machine.md](limits-on-one-machine.md)). | Run llama-12's storm for 30 faults, and give torchft a longer timeout there. Time the ideal for longer. Profile blocks with the head's rows of zeros. |
 | Step 1 within 1.2 times the peer's | Over torchrun: 1.24 to 1.36 on llama-12, 1.24 to 1.44 for a module, 0.7 to 0.9 on local-12, and about 2 on one core. Resumes on several cores take 1.0 to 1.3 times as long ([starting-side-by-side.md](starting-side-by-side.md)). | The last layer's probe and the plain loop, 3 to 5 s after the survey. Each build of a module's layer records the whole model. | Let workers build and compute before the run is registered. Record a module only once in a process. Time SmolLM2. |
 | A shorter all-reduce, and short steps | With its slow members spared, the tail on 128 hosts fell from 490 to 340 ms. short-64 runs 1.01 to 1.11 times as fast as at `79db420e`, where it got 43% on slow hosts against a limit of 77% ([short-steps.md](short-steps.md)). | Hosts whose speed changes within a step, and 15 to 20 ms of a core for each megabyte. Every design left is worth 2% or less in a model. | Race the spared share on cluster-64 and with large buckets. Hand over a late member's slice during the step. |
 | GPUs | `--device cuda` passes on the stand-in, with tensors lent from device to device, and has never run on a GPU: all requests for one failed ([cuda.md](cuda.md)). | Unknown without a GPU. | `make test-cuda` on a GPU. |
@@ -231,12 +231,12 @@ The targets of 0.4, each with its figure, its bottleneck and what to try next:
 | No restore for one lost host, and cheap faults with a large state | 100 kills and freezes in two stages of two machines gave 12 undone steps and no restore ([earlier-state.md](earlier-state.md)). With 2 GiB, a join stalls for 1.2 to 2.4 s and a restore takes 3.2 to 4.2 s, where a copy takes 0.4 ([cost-of-a-fault.md](cost-of-a-fault.md#buckets-that-stay-and-reading-into-place)). | Building layers that are then overwritten, and a learner's last update. A frozen partner in an update is awaited until its eviction. | Let `CausalLM` build without drawing. Explain the slow first step after a restore with little memory. Undo a tie too. |
 | The user's own module, and a live run | `Job(model=...)` has the speed of a cut by hand, within the noise of 2%, and starts 5 s later for 16 blocks ([whole-modules.md](whole-modules.md)). `save`, `stop`, `drain`, `evaluate` and several held-out sets work, on up to 12 hosts, and so do [distributed checkpoints](distributed-checkpoints.md). | The first host, and `plan`, run the whole module three times in one process. A spot checker reached 935 MiB at `--memory 750MiB`, with blocks of 35 MB. `CausalLM` has its own trial and its own answers for other layers. | Compare the layers side by side. Give `CausalLM` the log at the next revision of the arithmetic. |
 | A resume with another future | Built for `lr_scheduler`, a `Mixture`'s weights and the evaluation ([another-future.md](another-future.md)). | The first update replays the schedule, for 3 to 6 s a layer state at step 100,000. Only the job file is sliced. | Replay once for all layer states of a kind. Slice other modules and files of settings. |
-| Steady tests | The gate, declared times and `make quick` exist ([steady-tests.md](steady-tests.md)). The three passes in a row, one beside 16 busy processes, have not run. | The failure detector keeps the real clock. | Run `make record` on an idle machine. |
-| src/ below 74,000 lines | 82,700. | The features added far more than they replaced, and hardly a line is dead or repeated. | Decide on [the deletions that cost a feature or a promise](what-could-go.md), and put `CausalLM` wholly on `cutting/`. Lent sums and reading ahead have shown no gain in a whole run: measure them again, and delete what does not pay. |
+| Steady tests | The gate, declared times and `make quick` exist ([steady-tests.md](steady-tests.md)). The three passes in a row, one beside 16 busy processes, have not run. `.ci/run` takes about 25 minutes, where the target is 20. | The failure detector keeps the real clock. | Run `make record` on an idle machine, since the record is of a busy one. Time `make quick` there. |
+| src/ below 74,000 lines | 84,700. | The features added far more than they replaced, and hardly a line is dead or repeated. | [The deletions that cost a feature or a promise](what-could-go.md) come to 7,000 lines, so even those would not reach it. |
 
 Not yet shown for the new rules on ledgers, forks, pins and names:
 
-- **`make fuzz` and most older reproducers have not run on the merged code.** At `fd492f3f`, [`make platforms`, this release's reproducers and a sample of the older ones](platforms.md#checked-at-fd492f3f) passed. A false refusal can make a reproducer pass, so read their logs.
+- **Only the first 116 of `make fuzz`'s 2,200 jobs have run,** at `d3f2e6e0`, with no failure. **Most older reproducers have not run.** At `de4b272b` this release's reproducers passed, and at `fd492f3f` [`make platforms` and a sample of the older ones](platforms.md#checked-at-fd492f3f). A false refusal can make a reproducer pass, so read their logs.
 - **`TokenShards` accepts** files that are read with too wide a type, and big-endian, float and TFRecord files. Nobody has trained on those.
 - **`reference` does not look for data from programs or from clients in C.** Only `run` and `join` do. The smaller trials of the preflight are still skipped without a word if they raise.
 - **A stored `CausalLM` run whose filter on names must be rewritten goes on only in a fork,** since its code has changed. A filter that is computed at run time gets no warning.
@@ -248,7 +248,10 @@ Faults:
 - **The open bugs** are in [the index of bugs](bugs/README.md), and among the [manual's limits](../docs/limits.md#open-bugs).
 - **An independent tester found silently wrong models under `Job(model=...)` in four rounds** ([test-of-cutting-and-sweeps.md](test-of-cutting-and-sweeps.md)). Those are fixed, and [a fifth round](test-of-futures-and-starts.md) found only refusals. But some guards read the module's code, so test it again. A number that one block writes to a global for another block, and only after step 1, still goes unnoticed, as it does with `layers`.
 - **Three late evictions are unexplained:** 5.03 s in seed 47000000613, and two in `unbroken chaos` while all hosts of a layout were lost or frozen.
-- **The simulation never lends sums in shared memory.**
+- **The simulation never lends sums in shared memory,** and few of its seeds spare a slow member of an all-reduce.
+- **Three restores of 2 GiB did not end within 150 s** in one round of a benchmark, with the old code and the new ([cost-of-a-fault.md](cost-of-a-fault.md#buckets-that-stay-and-reading-into-place)). Nobody has examined them.
+- **After a resume has changed the evaluation,** `verify` lets an earlier evaluation of a step count for a later one.
+- **Hosts that stall for half a second are suspected and taken back again and again.** On 128 noisy hosts that gave 29 layouts in 108 steps. The patience now rises sooner, which has not been measured.
 - **`make rehearse`, the cluster's audit on one machine, has not passed as a whole.** It has had too few cores for its time limits, and four of its checks each misjudge one case ([one-audit-harness.md](one-audit-harness.md)).
 - **One eviction is unexplained.** In a storm on 64 hosts, a worker that may have been healthy was evicted, and we have not examined why ([cluster-64.md](cluster-64.md#notes-on-the-runs-at-582e738)).
 - **A coordinator that gets too little processor time keeps the leadership,** even when another host is idle ([relays.md](relays.md#on-a-real-network)). Only above 250 workers does one on a worker's host hand over to a spare.
@@ -273,5 +276,4 @@ Measurements that are missing or too noisy:
 [where-the-time-goes.md](where-the-time-goes.md) has the measurements. On one machine the bottleneck is Python's overhead, in many small pieces ([cheaper-passes.md](cheaper-passes.md#what-is-left)).
 
 On many hosts, passes take 1.3 times as long as in a plain loop, mostly because [the network uses the same core](network-price.md).
-A fifth of a step on cluster-64 is waiting for hosts whose speed has just changed. Half of a step on short-64 is waiting: for the pipeline to fill and drain, and for the first stages'
-all-reduce, which no computation overlaps ([two-way.md](two-way.md)). Routing by load gains only a few per cent ([rerouting.md](rerouting.md#what-stands-in-the-way)).
+The rest is mostly waiting for hosts whose speed has just changed ([work-stealing.md](work-stealing.md)), and on short-64 the all-reduce's bytes ([short-steps.md](short-steps.md)).
