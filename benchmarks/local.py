@@ -16,7 +16,7 @@ from pathlib import Path
 from harness.local import compare, no_faults, once, storms, time_lost
 from harness.local.contenders import parse_variant
 from harness.machine import choose_gemm
-from harness.settings import add_setting_flags, core_list
+from harness.settings import DEADLINE, add_setting_flags, core_list
 from peers.commands import PEERS
 from peers.config import SCHEDULES
 
@@ -63,6 +63,8 @@ def add_no_faults_flags(parser: ArgumentParser) -> None:
     add_comparison_flags(parser)
     add = parser.add_argument
     add("--rounds", type=int, default=3, help="runs of each contender (default: 3)")
+    add("--first-round", type=int, default=1, metavar="N", help="to continue a series, with its order and its cores")
+    add("--beside", type=core_list, default=[], metavar="CORES", help="run the first contender beside each other one")
     add("--warm-up", type=int, default=12, help="steps that are not timed, at least 1 (default: 12)")
     add("--steps", type=int, default=40, help="steps that are timed (default: 40)")
     add("--schedules", type=_names, default=list(SCHEDULES), help=f"the peers get the fastest of {','.join(SCHEDULES)}")
@@ -87,6 +89,7 @@ def add_storm_flags(parser: ArgumentParser) -> None:
     add("--seconds", type=float, help="how much of each run is timed (default: all of Unbroken's, or ten gaps)")
     add("--against", type=Path, metavar="DIR", help="a run without faults to compare bits with (default: make one)")
     add("--beside", type=core_list, metavar="CORES", help="run a twin without faults there; even seeds swap the cores")
+    add("--peer-timeout", type=float, default=DEADLINE, metavar="SECONDS", help=f"(default: {DEADLINE:g})")
     add("--schedule", choices=SCHEDULES, default="1f1b", help="for the peers; no-faults finds the best (default: 1f1b)")
 
 

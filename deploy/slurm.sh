@@ -86,14 +86,15 @@ all_have_ended() {
     ((${#ended[@]} == ${#nodes[@]}))
 }
 
-# Runs on each node. With the topology plugin, Slurm gives a node's address as its switches followed by its name.
-join='switches=${SLURM_TOPOLOGY_ADDR%"$SLURMD_NODENAME"}; switches=${switches%.}
-exec unbroken join --machine "$SLURMD_NODENAME" --rack "${switches##*.}" --site "$SLURM_CLUSTER_NAME" "$@"'
+# Runs on each node, and adds the node's place to the command.
+# With the topology plugin, Slurm gives a node's address as its switches followed by its name.
+placed='switches=${SLURM_TOPOLOGY_ADDR%"$SLURMD_NODENAME"}; switches=${switches%.}
+exec "$1" "$2" --machine "$SLURMD_NODENAME" --rack "${switches##*.}" --site "$SLURM_CLUSTER_NAME" "${@:3}"'
 
 # One job step per node, since Slurm cannot restart a single task of a job step.
 keep_host() {
     while true; do
-        srun --nodes 1 --ntasks 1 --nodelist "$1" --whole --export ALL sh -c "$join" sh "${@:2}" --etcd "$ETCD"
+        srun --nodes 1 --ntasks 1 --nodelist "$1" --whole --export ALL bash -c "$placed" bash unbroken join "${@:2}" --etcd "$ETCD"
         status=$?
         touch "$scratch/ended/$1"
         case $status in

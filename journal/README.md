@@ -54,7 +54,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [evidence.md](evidence.md) | An update counts only with both replicas' hashes, and a run that finds a faulty machine goes back by itself. |
 | [bad-machines.md](bad-machines.md) | Telling a bad machine from a bad job, in recomputed steps and in ties. |
 | [repair.md](repair.md) | After a fault, only the lost micro-batches are recomputed, and new workers catch up in the background. |
-| [earlier-state.md](earlier-state.md) | Workers copy their state only where a stage has fewer than three parties, and undo an update that has lost its witness. |
+| [earlier-state.md](earlier-state.md) | Workers copy their whole state only where a stage has fewer than three parties, and undo an update that has lost its witness. |
 | [one-sweep.md](one-sweep.md) | Large parameters are checked, updated and hashed block by block, and each hash covers only what is about to be read. |
 | [cost-of-a-fault.md](cost-of-a-fault.md) | A fault's aftermath cost more than its repair. Newcomers now join within a step, and nobody waits for another's load. |
 | [failure-detection.md](failure-detection.md) | Telling dead, stuck and cut-off workers from slow ones. |
@@ -105,6 +105,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [offloading.md](offloading.md) | Balancing within a step, by handing backward passes to peer replicas. |
 | [rerouting.md](rerouting.md) | Deciding during the step who runs a micro-batch: the designs, an oracle, and 128 hosts. |
 | [work-stealing.md](work-stealing.md) | Offers from the helper in place of rerouting, more workers for later groups, and hosts that stall. |
+| [the-calm-step.md](the-calm-step.md) | What stealing, pings and thirteen other rules each cost on real hosts, the race against `bbf2f81a` on 64, and false alarms. |
 
 ## Communication
 
@@ -138,6 +139,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [spare-sums.md](spare-sums.md) | Step 1 also sums at the likely scales, and so is computed once. |
 | [starting-side-by-side.md](starting-side-by-side.md) | The survey runs in lanes, slow hosts take over a verdict, and the fastest go first. |
 | [like-for-like.md](like-for-like.md) | Our published figures were unfair: the baselines lacked our GEMM, and torchft had lost some of its replica groups. |
+| [a-fair-storm.md](a-fair-storm.md) | Two of our settings left torchft's workers idle in a storm. Also a last look at our step, and at first layouts. |
 | [zeros-in-gradients.md](zeros-in-gradients.md) | The GEMM skips the gradients of padded tokens, with the same bits. |
 
 ## Many hosts and large models
@@ -153,7 +155,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [where-the-time-goes.md](where-the-time-goes.md) | The main job on 497 hosts beside its limit: each phase of the start and of a step, and why the last hosts were last. |
 | [computing-on.md](computing-on.md) | Workers compute on while learners join, and while a successor gathers them. |
 | [bounded-load.md](bounded-load.md) | However many hosts arrive or return, and however slow it is, the coordinator gets no more than it can read. |
-| [faults-at-size.md](faults-at-size.md) | A layout's trial outlasts faults, few hosts keep the whole table, a late spare takes over, and the relays leave the first rack. |
+| [faults-at-size.md](faults-at-size.md) | A layout's trial outlasts faults, few hosts keep the whole table, a late spare takes over, the relays leave the first rack, sightings keep their age, and a successor inherits the speeds. |
 | [control-plane.md](control-plane.md) | The coordinator's cost for each worker, and a start of 1,000 hosts at once. |
 | [large-model.md](large-model.md) | Training, moving and checkpointing a model that no host can hold. |
 | [projection.md](projection.md) | The planner's figures for 40 billion parameters on 512 and 10,000 accelerator hosts. |
@@ -182,7 +184,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [audit-after-the-redesign.md](audit-after-the-redesign.md) | What independent testers found in the new mechanisms, the recorded audit, and why the source grew. |
 | [starved-processes.md](starved-processes.md) | Why workers and a coordinator that wait for a core led to false evictions, and a first fix that made it worse. |
 | [audit-of-the-release.md](audit-of-the-release.md) | The recorded audit of 0.3, with a fork, a loss of power, a full store, churn and a flipped bit in every run. |
-| [last-long-runs.md](last-long-runs.md) | The storm and the simulation on nearly the final code. Both fail, on evictions only. |
+| [last-long-runs.md](last-long-runs.md) | The storm and the simulation before each release. Both fail, nearly always on evictions, and never with a wrong bit. |
 | [changed-tests.md](changed-tests.md) | Whether each fault test that was changed is as strict as before. |
 | [what-remains.md](what-remains.md) | Which wrong answers and losses the redesign leaves, and whether they could be closed. |
 | [open-arguments.md](open-arguments.md) | Which arguments for the remaining bugs hold, which fixes are left to try, and which weaker checks were restored. |
@@ -195,9 +197,12 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [second-audit.md](second-audit.md) | A second audit, on 32 machines, with relays and without. |
 | [final-audit.md](final-audit.md) | A third audit, on two clusters of 32 hosts. |
 | [one-audit-harness.md](one-audit-harness.md) | The three audits' checks merged into one harness, with every old and new limit. |
+| [audit-of-0-4.md](audit-of-0-4.md) | An independent audit of 0.4: the promises compared with the earlier manual, and every recorded run. |
 | [test-of-0-4.md](test-of-0-4.md) | What an independent tester tried and found in the new rules and commands of 0.4. |
 | [test-of-cutting-and-sweeps.md](test-of-cutting-and-sweeps.md) | What an independent tester found in `Job(model=...)`, distributed checkpoints and the step's new machinery. |
 | [test-of-futures-and-starts.md](test-of-futures-and-starts.md) | What an independent tester found in libraries' models, resumes with another future, step 1, stalled stops and joins. |
+| [old-reproducers.md](old-reproducers.md) | All reproducers of earlier releases on 0.4.0: which do not pass, and whether any passes by a false refusal. |
+| [test-of-late-branches.md](test-of-late-branches.md) | What an independent tester found in a module's later branches, loaded weights, `evaluate`, and stops that lose a machine. |
 | [repair-bugs.md](repair-bugs.md) | What two reviews of repairs, joins and offloading found. |
 | [relay-bugs.md](relay-bugs.md) | What a review and a simulation of the relays found. |
 | [second-review.md](second-review.md) | What a review of the GEMM kernel, the cheaper passes and `replay` found. |
@@ -220,23 +225,24 @@ The targets of 0.4, each with its figure, its bottleneck and what to try next:
 
 | target | where it stands | bottleneck | next |
 |---|---|---|---|
-| A start on 500 hosts within 60 s | 33, 30 and 31 s on 497, with one election and no eviction ([where-the-time-goes.md](where-the-time-goes.md#the-third-table)). 1,000 hosts were refused again. | Step 1, which takes 14 s for 9.3. Then imports and the preflight, 11 s until 90% have joined. | 1,000 hosts. Give step 1 quotas from the preflight's times. |
-| A failover in 2 s, an eighth of the hosts in 3 s, and 97% through ten faults | 0.7 and 1.1 s in the failover's step, but **2.0 and 2.7 s** with the three after it; 1.3 s, or 5.4 s until steps were steady; 97.5%, in one run ([faults-at-size.md](faults-at-size.md)). **`make storm-scale` fails:** it evicts no healthy worker, but one failover's evictions came after 5.5 s. | A successor measures all speeds anew, and needs 2 to 3 ms for each host. The first relays may be one rack for a quarter of an hour. | Find why those evictions were late, on an idle machine. Let a successor inherit the speeds, and relays merge inventories. |
-| 70% of the ideal on cluster-512 | 68.6% in one run on 497 hosts, two-way, and 58.7% with cluster-1000's work for each worker, where the target is 60% ([where-the-time-goes.md](where-the-time-goes.md#the-third-table)). Those hosts were of another kind than the ones that gave 63% and 50%. That is **1.61 times** PyTorch's best schedule, where the target is 2.0. Stealing alone showed no gain on 64 hosts ([work-stealing.md](work-stealing.md)). | Passes take 1.2 s a step more than the ideal, through packets and Python with cold caches. The last worker ends 0.9 s after the median, of which better stealing could gain 0.2. | Fewer messages, or a transport without Python. Leave out a host that is suspected again and again, by what it is worth to a run of that size. |
-| 1.4 times `bbf2f81a` on llama-12 and 1.2 on local-12, and twice torchft in a storm | 1.52 to 1.67, and 1.04 to 1.09. Over torchft: 1.09 to 1.15, and 1.02 to 1.04; in a storm 2.3 to 3.7, but over only 16 faults and with a third of torchft's workers idle, and 1.65 to 2.18 ([the results](../benchmarks/README.md#on-one-machine)). The guards cost 9 and 6%. | The interpreter around the passes, in many small pieces, and the one micro-batch that spot checks repeat ([limits-on-one-machine.md](limits-on-one-machine.md)). | Run llama-12's storm for 30 faults, and give torchft a longer timeout there. Time the ideal for longer. Profile blocks with the head's rows of zeros. |
-| Step 1 within 1.2 times the peer's | Over torchrun: 1.24 to 1.36 on llama-12, 1.24 to 1.44 for a module, 0.7 to 0.9 on local-12, and about 2 on one core. Resumes on several cores take 1.0 to 1.3 times as long ([starting-side-by-side.md](starting-side-by-side.md)). | The last layer's probe and the plain loop, 3 to 5 s after the survey. Each build of a module's layer records the whole model. | Let workers build and compute before the run is registered. Record a module only once in a process. Time SmolLM2. |
-| A shorter all-reduce, and short steps | With its slow members spared, the tail on 128 hosts fell from 490 to 340 ms. short-64 runs 1.01 to 1.11 times as fast as at `79db420e`, where it got 43% on slow hosts against a limit of 77% ([short-steps.md](short-steps.md)). | Hosts whose speed changes within a step, and 15 to 20 ms of a core for each megabyte. Every design left is worth 2% or less in a model. | Race the spared share on cluster-64 and with large buckets. Hand over a late member's slice during the step. |
+| A start on 500 hosts within 60 s | 42 s with cold disks, then 35 and 30 s, on 497, with one election and no eviction ([where-the-time-goes.md](where-the-time-goes.md#the-fourth-table)). 1,000 hosts were refused a fourth time. | Step 1, which takes 14 s for 8.8. Then imports, the preflight and the store, 12 to 18 s until 90% have joined. | 1,000 hosts. Find why step 1's forward passes take twice as long, and whether the exchanges of relays are why starts and early steps took longer than at `d14d9341`. |
+| A failover in 2 s, an eighth of the hosts in 3 s, and 97% through ten faults | One failover cost 1.0 s, and the other's step **6.4 s,** though that was late already. The steps after both were steady. An eighth costs 1.8 to 2.0 s. Ten faults kept **95.0%** on unsteady hosts, and 97.5% on steadier ones before ([where-the-time-goes.md](where-the-time-goes.md#ten-faults-a-third-time)). `make storm-scale` failed three times on a busy machine, passed on the idle one, and passed on a busy one after the fix of its late evictions ([faults-at-size.md](faults-at-size.md)). | A successor needs 2 to 3 ms for each host. The loss of all relays at once still evicts healthy workers. | Trace the first step after a join. Let relays merge inventories. |
+| 70% of the ideal on cluster-512 | 64.5% in two runs on 497 unsteady hosts, where `d14d9341` got 67.6 and 63.9%, and 52 to 53% with cluster-1000's work for each worker, where it got 57% and the target is 60% ([where-the-time-goes.md](where-the-time-goes.md#the-fourth-table)). Steadier hosts gave 68.6 and 58.7% before. That is **1.81 times** PyTorch's best schedule, and 1.61 on those, where the target is 2.0. The share depends on the hosts: half the batch got 68% on 128 slow ones, and 51% on 120 that were twice as fast. Stealing is worth 8 to 11%, and no other policy that we tried gained ([the-calm-step.md](the-calm-step.md)). | The tunnel, the kernel, the hypervisor and the agent take about a fifth of the core, and our own handling of tensors under 1%. Hosts whose speed changes within a step leave it idle for 10 to 20%. | Pings cost 1.5 to 2% of the core, and idle wake-ups about 1%. Fewer need a new division of the deadline. |
+| 1.4 times `bbf2f81a` on llama-12 and 1.2 on local-12, and twice torchft in a storm | 1.38 to 1.47, and **1.07 to 1.11**; local-30 and SmolLM2 gain nothing that we can show. Over torchft: 1.26 to 1.29, and 1.05 to 1.13. In local-12's storm **1.48 to 2.18**, once [our harness left its workers in](a-fair-storm.md); llama-12's has too few faults ([the results](../benchmarks/README.md#on-one-machine)). The guards cost 9 and 6%. | The calm step, since a fault costs little beyond its host. There it is the interpreter around the passes, in many small pieces, and the one micro-batch that spot checks repeat ([limits-on-one-machine.md](limits-on-one-machine.md)). | Run llama-12's storm again with 50 steps. Explain torchft's stalls of 30 s after its lighthouse restarts. Run local-30 for more rounds, since the last series gave 1.11 to 1.13. |
+| Step 1 within 1.2 times the peer's | Over torchft: 1.4 to 1.7 on local-12, 1.75 on llama-12 and 0.5 on local-30. Over torchrun: 1.24 to 1.36 on llama-12, 1.24 to 1.44 for a module, 0.7 to 0.9 on local-12, and about 2 on one core. Resumes on several cores take 1.0 to 1.3 times as long ([starting-side-by-side.md](starting-side-by-side.md)). | The last layer's probe and the plain loop, 3 to 5 s after the survey. Each build of a module's layer records the whole model. | Let workers build and compute before the run is registered. Record a module only once in a process. |
+| A shorter all-reduce, and short steps | With its slow members spared, the tail on 128 hosts fell from 490 to 340 ms. short-64 gets 33% on fast hosts and got 43% on slow ones, against a limit of 77% ([short-steps.md](short-steps.md)). It runs 1.05, 1.05 and **0.95** times as fast as at `bbf2f81a` ([the-calm-step.md](the-calm-step.md#against-bbf2f81a)). | Hosts whose speed changes within a step, and 15 to 20 ms of a core for each megabyte. Every design left is worth 2% or less in a model. | Find why some runs of short-64 choose five stages, which were slower than six. Race the spared share on cluster-64 and with large buckets. Hand over a late member's slice during the step. |
 | GPUs | `--device cuda` passes on the stand-in, with tensors lent from device to device, and has never run on a GPU: all requests for one failed ([cuda.md](cuda.md)). | Unknown without a GPU. | `make test-cuda` on a GPU. |
-| Real pools | Two sites keep 94% of the speed at 20 Mbit/s ([sites.md](sites.md)). Nine hosts keep 90% under churn, but 82 to 84% if their memory is full ([newcomers-and-churn.md](newcomers-and-churn.md#churn)). Large mixed pools have only been planned. | The steps in which two hosts do the work of three, and a newcomer's first step. A lost site costs a restore. | Find out why that first step takes 0.7 s longer. Price transfers between sites. |
-| No restore for one lost host, and cheap faults with a large state | 100 kills and freezes in two stages of two machines gave 12 undone steps and no restore ([earlier-state.md](earlier-state.md)). With 2 GiB, a join stalls for 1.2 to 2.4 s and a restore takes 3.2 to 4.2 s, where a copy takes 0.4 ([cost-of-a-fault.md](cost-of-a-fault.md#buckets-that-stay-and-reading-into-place)). | Building layers that are then overwritten, and a learner's last update. A frozen partner in an update is awaited until its eviction. | Let `CausalLM` build without drawing. Explain the slow first step after a restore with little memory. Undo a tie too. |
-| The user's own module, and a live run | `Job(model=...)` has the speed of a cut by hand, within the noise of 2%, and starts 5 s later for 16 blocks ([whole-modules.md](whole-modules.md)). `save`, `stop`, `drain`, `evaluate` and several held-out sets work, on up to 12 hosts, and so do [distributed checkpoints](distributed-checkpoints.md). | The first host, and `plan`, run the whole module three times in one process. A spot checker reached 935 MiB at `--memory 750MiB`, with blocks of 35 MB. `CausalLM` has its own trial and its own answers for other layers. | Compare the layers side by side. Give `CausalLM` the log at the next revision of the arithmetic. |
+| Real pools | Two sites kept 94% of the speed at 20 Mbit/s ([sites.md](sites.md)), but a later run on a busy machine kept only 84% at 100. Nine hosts keep 90% under churn, and 87 to 89% if their memory is full, but 79 to 80% beside runs that load the disk ([newcomers-and-churn.md](newcomers-and-churn.md#a-newcomers-first-step)). 33 of 1,280 planned joins are over 3% slower, for a third holder. Large mixed pools have only been planned. | The 5 s or more that a new host takes to start, while two do the work of three. A lost site costs a restore. | Let a newcomer join in mid-step, timed on a quiet machine. Price transfers between sites, and the whole copies of a pair. |
+| No restore for one lost host, and cheap faults with a large state | 100 kills and freezes in two stages of two machines gave 12 undone steps and no restore ([earlier-state.md](earlier-state.md)). With 2 GiB, a join stalls for 1.2 to 2.4 s and a restore takes 3.2 to 4.2 s, where a copy takes 0.4 ([cost-of-a-fault.md](cost-of-a-fault.md#buckets-that-stay-and-reading-into-place)). | Building layers that are then overwritten, and a learner's last update. A stop in a stalled update outlasts [only one lost machine](bugs/two-lost-shares-in-a-stalled-update.md) of a stage. A frozen partner in an update is awaited until its eviction. | Let `CausalLM` build without drawing. Keep a large pair's whole copies off the disk. Undo a tie too. |
+| The user's own module, and a live run | `Job(model=...)` has the speed of a cut by hand, within the noise of 2%, and starts 5 s later for 16 blocks ([whole-modules.md](whole-modules.md)). `save`, `stop`, `drain`, `evaluate` and several held-out sets work, on up to 12 hosts, and so do [distributed checkpoints](distributed-checkpoints.md). | The first host, and `plan`, run the whole module three times in one process. `CausalLM` has its own trial and its own answers for other layers. | Compare the layers side by side. Give `CausalLM` the log at the next revision of the arithmetic. |
 | A resume with another future | Built for `lr_scheduler`, a `Mixture`'s weights and the evaluation ([another-future.md](another-future.md)). | The first update replays the schedule, for 3 to 6 s a layer state at step 100,000. Only the job file is sliced. | Replay once for all layer states of a kind. Slice other modules and files of settings. |
-| Steady tests | The gate, declared times and `make quick` exist ([steady-tests.md](steady-tests.md)). The three passes in a row, one beside 16 busy processes, have not run. `.ci/run` takes about 25 minutes, where the target is 20. | The failure detector keeps the real clock. | Run `make record` on an idle machine, since the record is of a busy one. Time `make quick` there. |
-| src/ below 74,000 lines | 84,700. | The features added far more than they replaced, and hardly a line is dead or repeated. | [The deletions that cost a feature or a promise](what-could-go.md) come to 7,000 lines, so even those would not reach it. |
+| Steady tests | The gate, declared times and `make quick` exist ([steady-tests.md](steady-tests.md)). The suite has passed three times running, but the one run beside 16 busy processes showed a race, and has not been repeated since its fix. `make quick` takes 69 s on 16 cores. `.ci/run` takes 22 to 25 minutes, where the target is 20. | The failure detector keeps the real clock. | Run `make record` on an idle machine, since the record is of a busy one. It takes six tests of the store for quick, because they share a server, so those are marked by hand. |
+| src/ below 74,000 lines | 85,000. | The features added far more than they replaced, and hardly a line is dead or repeated. | [The deletions that cost a feature or a promise](what-could-go.md) come to 7,000 lines, so even those would not reach it. |
 
 Not yet shown for the new rules on ledgers, forks, pins and names:
 
-- **Only the first 116 of `make fuzz`'s 2,200 jobs have run,** at `d3f2e6e0`, with no failure. **Most older reproducers have not run.** At `de4b272b` this release's reproducers passed, and at `fd492f3f` [`make platforms` and a sample of the older ones](platforms.md#checked-at-fd492f3f). A false refusal can make a reproducer pass, so read their logs.
+- **Only the first 116 of `make fuzz`'s 2,200 jobs have run,** at `d3f2e6e0`, with no failure. `make platforms` last ran [at `fd492f3f`](platforms.md#checked-at-fd492f3f).
+- **Of the 331 reproducers of earlier releases, [322 passed in one run](old-reproducers.md) at `05fb316f`,** on a busy machine, and seven more when run again. Two show open bugs that `bbf2f81a` has too: evictions that wait for etcd, and [logins to a busy etcd](bugs/logins-swamp-a-busy-etcd.md). Next: run them on an idle machine, and time a job whose steps compute almost nothing, which seemed 8 to 10% slower than at `bbf2f81a`.
 - **`TokenShards` accepts** files that are read with too wide a type, and big-endian, float and TFRecord files. Nobody has trained on those.
 - **`reference` does not look for data from programs or from clients in C.** Only `run` and `join` do. The smaller trials of the preflight are still skipped without a word if they raise.
 - **A stored `CausalLM` run whose filter on names must be rewritten goes on only in a fork,** since its code has changed. A filter that is computed at run time gets no warning.
@@ -245,13 +251,13 @@ Not yet shown for the new rules on ledgers, forks, pins and names:
 
 Faults:
 
+- **[An independent audit](audit-of-0-4.md) of the final code** found no wrong bit and no lost checkpoint in seven runs. In one, a resume with another schedule took 70 s for the allowed 60. An optimizer that refers to a large library can cost the preflight minutes once the job has a scheduler.
 - **The open bugs** are in [the index of bugs](bugs/README.md), and among the [manual's limits](../docs/limits.md#open-bugs).
-- **An independent tester found silently wrong models under `Job(model=...)` in four rounds** ([test-of-cutting-and-sweeps.md](test-of-cutting-and-sweeps.md)). Those are fixed, and [a fifth round](test-of-futures-and-starts.md) found only refusals. But some guards read the module's code, so test it again. A number that one block writes to a global for another block, and only after step 1, still goes unnoticed, as it does with `layers`.
-- **Three late evictions are unexplained:** 5.03 s in seed 47000000613, and two in `unbroken chaos` while all hosts of a layout were lost or frozen.
+- **An independent tester found silently wrong models under `Job(model=...)` in five of six rounds** ([test-of-cutting-and-sweeps.md](test-of-cutting-and-sweeps.md)). Those are fixed, and [a fifth round](test-of-futures-and-starts.md) found only refusals. [A sixth](test-of-late-branches.md) found more, on branches that the first micro-batch skips, which are fixed too. A draw from a GPU's generator that is none of PyTorch's named operations is not checked. Some guards read the module's code, so test it again. A number that one block writes to a global for another block, and only after step 1, still goes unnoticed, as it does with `layers`.
+- **Neither `make simulate` nor `make storm` passes, or has run whole** ([last-long-runs.md](last-long-runs.md)). Of 45,855 seeds, five still fail, which all pass at `bbf2f81a`. Ten pass only under [a weaker check of spares](changed-tests.md), and none with 100 workers ran. Of 21 storms, nine failed on evictions, three of the four on the final code among them. Next: keep [a woken coordinator from repeating an eviction](bugs/woken-coordinator-repeats-an-eviction.md), and run the storm on an idle machine, at `bbf2f81a` too.
+- **Late evictions in `unbroken chaos` are unexplained** while all hosts of a layout are lost or frozen.
 - **The simulation never lends sums in shared memory,** and few of its seeds spare a slow member of an all-reduce.
-- **Three restores of 2 GiB did not end within 150 s** in one round of a benchmark, with the old code and the new ([cost-of-a-fault.md](cost-of-a-fault.md#buckets-that-stay-and-reading-into-place)). Nobody has examined them.
-- **After a resume has changed the evaluation,** `verify` lets an earlier evaluation of a step count for a later one.
-- **Hosts that stall for half a second are suspected and taken back again and again.** On 128 noisy hosts that gave 29 layouts in 108 steps. The patience now rises sooner, which has not been measured.
+- **A host that keeps stalling for half a second still causes a few layouts every three minutes,** since false alarms are then forgotten. On 120 hosts, 18 stalls gave 9 layouts. A rule that remembers gave 6, and no clear gain in speed ([the-calm-step.md](the-calm-step.md#hosts-that-stall)).
 - **`make rehearse`, the cluster's audit on one machine, has not passed as a whole.** It has had too few cores for its time limits, and four of its checks each misjudge one case ([one-audit-harness.md](one-audit-harness.md)).
 - **One eviction is unexplained.** In a storm on 64 hosts, a worker that may have been healthy was evicted, and we have not examined why ([cluster-64.md](cluster-64.md#notes-on-the-runs-at-582e738)).
 - **A coordinator that gets too little processor time keeps the leadership,** even when another host is idle ([relays.md](relays.md#on-a-real-network)). Only above 250 workers does one on a worker's host hand over to a spare.
@@ -260,10 +266,10 @@ Faults:
 
 Speed:
 
-- **The planner's charge on one-way pipelines is fitted to 497 hosts,** where it then kept two-way through ten faults. It is untried on more. Is short-64 no slower than at `bbf2f81a`? Only 64 real hosts can say. On those, `799ac894` ran cluster-64 1.06, 1.05 and 1.04 times as fast, in alternating runs of six timed steps with the same hashes.
+- **The planner's charge on one-way pipelines is fitted to 497 hosts,** where it then kept two-way through ten faults. It is untried on more.
 - **`unbroken plan` is about 20% too optimistic on separate hosts,** since it times the layers on one host, with no network traffic ([network-price.md](network-price.md)).
-- **The preflight times a large head up to a half too short,** so a first layout can still be corrected after two steps. The run with 8 to 14 layouts has not recurred ([first-layout.md](first-layout.md)).
-- **On local-12, the planner sometimes picks cuts that are 7 to 9% slower** ([step-overheads.md](step-overheads.md#what-is-left)), and about one join in four costs over half a step ([repair.md](repair.md#on-local-12)).
+- **The preflight times a large head too short,** so one start of llama-12 in six corrected its layout after two steps. Noise matters more than the rows of zeros ([a-fair-storm.md](a-fair-storm.md#what-we-looked-for-in-our-own-step-and-did-not-change)).
+- **On local-12, about one join in four costs over half a step** ([repair.md](repair.md#on-local-12)). The planner's [slower cuts](step-overheads.md#what-is-left) did not recur in 8 starts.
 
 Measurements that are missing or too noisy:
 

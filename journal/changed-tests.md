@@ -1883,6 +1883,19 @@ An [independent reader](#from-79db420e) has checked these.
 | `test_every_member_gets_each_contribution_once` | With weights, two thirds of its group sizes now spare a quarter or half of each row. |
 | `tests/plan/modelled_step.py` | It spares slow members, as the real all-reduce does. No limit of its tests has changed. |
 
+## The simulation's checks of pools and spares
+
+Each failed at d14d9341 or soon after. An [independent reader](#from-d14d9341) has checked these, and narrowed three.
+
+| change | why |
+|---|---|
+| `checks/losses.py` | It took the holders from the last step's layout only. In six seeds that layout already had a stage on a single host. A later one, which all workers had loaded, put a stage on another single host, which was then lost. That is the loss of a last holder, and the check now allows just that case. If the last step's layout had every stage on two hosts, it is unchanged. |
+| `PoolChecks._check_pause` | In seed 60000001505, one input made the coordinator report a pause and then evict one of the workers that it had counted. The check ran after both. It now counts a worker whose connection has closed and whose event is yet to come. |
+| `checks/settling.py` | **Weaker.** It failed ten seeds with relays in which equal hosts stayed spares, as `docs/cluster.md` says they do if they would add over 3% to a step. It now also excuses spares if every stage has three machines, and a search from scratch, with the states that the workers hold, predicts a longer step both with one of them and with all. A first version demanded 3% more, and failed seed 6000002433, whose spare would get no micro-batch and add 1.7 to 3.5%, depending on its stage. So it trusts the cost model, but not the balancer or the rule that turns newcomers away. Its other conditions stay. |
+| `FaultSchedule.explains` | In seeds 43000001177 and 43000001879, which fail at `bbf2f81a` too, a host computed step 1 alone and was then proved wrong. The run rightly put that step in doubt. That is now allowed, if the message names the scenario's bad host, that host miscomputes, and a layout from before the first doubted step had a stage on it alone. |
+| `Checks._event` | In seed 40000000319, a coordinator that the user had gone back past was still held to its warning about withheld evictions. It gave that warning, but the check dropped all its events except evictions. It now takes its warnings too. |
+| `Checks.voted` | It raised `KeyError` in seed 8000002099, whose coordinator froze after a forecast, so that workers finished a step in a layout that it had not confirmed. It now holds their checksums to the forecast. |
+
 ## From 79db420e
 
 An independent reader, a model that wrote none of the changes, read what the tests, checkers, `verify` and the docs lost or changed since 79db420e. It ran no GPU test, audit or storm.
@@ -1906,3 +1919,71 @@ An independent reader, a model that wrote none of the changes, read what the tes
 
 `tests/simulation/relayed/crowds.py` now also tells the coordinator how many hosts have left the crowd, as the server does. Its checks are unchanged. `test_a_coordinator_that_was_held_up…` is new, and was rewritten once since it passed without its fix.
 | The move of `agent/` into folders | Read, and not run. In the tests it changes only names. At 6e2743e7 it had missed some in strings: in `test_failovers.py`, in `test_troubled_stores.py`, and in `chaos/test_planted.py`, which then plants nothing in a fork server. |
+
+## Relays that are exchanged sooner
+
+`test_the_first_relays_may_all_be_lost…` no longer shortens the time between two exchanges. It waits six deadlines with the product's own value, where it waited four with half a deadline. Its assertion is unchanged.
+
+## Two copies of each share
+
+In `tests/simulation/test_single_losses.py`:
+
+- `test_a_stop_in_a_stalled_update_saves_although_one_holder_is_lost` has only lost its mark as an expected failure.
+- `test_each_layer_state_is_copied_only_once…` is now `…only_twice…`, and demands exactly two copies of each. It no longer demands that no worker has a whole copy, since with two layer states and three holders one must.
+- New: any one machine is killed or frozen in a stalled update, a stop writes one copy only, and an expected failure for two lost machines.
+
+## The audit's features for 0.4
+
+| test | change |
+|---|---|
+| `make audit` | `--with` adds a module, the stand-in, unequal hosts, orders and other futures. Without it, a seed has the flags, episodes and limits that it had. The job flips its bits through PyTorch, where it used NumPy, and hides its hooks from the preflight's walk. A step that `save` or `stop` has confirmed now binds P3 and P5. Ten new planted faults show that the new checks can fail. `replay` and `evaluate` get paths in the job's variables, where they got empty texts, which a resume refuses too. |
+| Its new check of `evaluate` | After seed 8201 failed it, the check allows a refusal of the schedule until the run has started with the recorder's new job. The manual asks for the run's job. An eleventh planted fault is such a refusal after that start. |
+
+For joins, `test_a_newcomer_with_no_room_to_spare_keeps…` is new, and fails without its fix. `test_an_equal_newcomer…` is as it was: its cases with quicker passes (`a4d7ce4e`) went with `a4edf36f`, without which 9 of the 25 fail.
+`test_a_pass_with_its_own_derivative_is_tried_only_once` has further assertions about a snapshot. The simulation's `LayerState` has two more empty attributes, and `test_sweeps.py` follows the new argument of `snapshots.cut`.
+
+## A restore that depended on the election
+
+`test_every_kind_of_fault_is_injected_and_every_promise_holds` demanded a `restored` event. On a machine at a load of 150, four of its nine faults hit the coordinator, the run had made two steps when the power failed,
+and it rightly began again at step 1, since its first checkpoint is of step 3. Its faults, times and flags are unchanged. It now demands a restore after the loss of power, of no older step than was saved, if any was saved.
+A second test, with no other fault and a checkpoint at each step, always demands the restore.
+
+## From d14d9341
+
+An independent reader, a model that wrote none of the changes, read all that the tests, the benchmarks, `chaos` and `verify` changed since d14d9341. It ran no audit, storm or benchmark.
+Its own changes, in bold, only take excuses away or add cases. Nobody else has read them.
+
+| change | verdict |
+|---|---|
+| `checks/settling.py` | The old form was wrong, since it demanded a place for spares that the manual turns away. The new one was weaker than it had to be: it excused any slowdown, where the manual tolerates 3%. **A whole host must now add over 3%,** unless no micro-batch is left for it. It is still weaker than the old form, see below. |
+| The excuse for a third holder, and the wider limit in `test_ties.py` | Both followed a4edf36f, and went when that was reverted. Nothing of them is left. |
+| `checks/losses.py` | The old form was wrong, and the new one excuses only the loss of a last holder. Its planted bug is caught. |
+| `PoolChecks._check_pause` | The old form was wrong. Whether a pause was needed is judged as before. |
+| `FaultSchedule.explains` | The old form was wrong. The new one accepted any earlier layout, however long ago it had ended. **It must now be the layout of the first doubted step.** |
+| `Checks._event` | The old form was wrong. The new one let the warning of a coordinator that was left behind excuse its successor too. **It now excuses only that coordinator,** as its evictions do. |
+| `test_every_kind_of_fault…` | The old form was wrong: a run with no checkpoint has none to restore. The new one is stricter if there is one, and the second test covers the rest. Both passed, and the first had a restore. |
+| The audit's harness | No limit, episode or draw of an old seed has changed. The checker had always accepted any status 2 of `replay`, even "Step 60 differs, but this is not the run's job". **It now accepts only a pruned checkpoint, a step that the run has gone back from, and a schedule that has just changed.** A new planted fault shows that, and eight earlier records get no finding from it. |
+| The audit's hidden hook | It changes the workload to avoid a preflight of 150 s. No check of the audit depends on that walk, but the slow preflight is the product's, and is not fixed. |
+| `test_the_first_relays…`, `test_each_layer_state…`, `test_sweeps.py` | They follow intended changes. As strict. |
+| `test_a_useless_new_machine…` | With the third holder's allowance back, its seed no longer reaches the bug, so the test switches the allowance off. It fails without its fix. |
+| `test_a_tie_calls_in_a_spare` | It went with a4edf36f, although a third machine can still be a spare. **It is back,** with the allowance switched off. |
+| The audit's check of `evaluate` | Changed after a failure, and rightly: until the resume, the recorder's job is not the run's. A refusal after it is still found. |
+| `Checks.voted` | The old form crashed. The new one checks those votes too, and excuses nothing. |
+| The expected failures for a woken coordinator and for slow logins | Each stands in for a failure of real processes, and tests only one rule that is thought to cause it. So a pass would not show that the failure is gone. |
+| The other new tests | Those of the simulation, the relays, the readings, the tally, dropped layers and `verify` fail on the source of d14d9341, but for one that guards a new mechanism. |
+| The new expected failures | Each names an entry in `bugs/`, and no test that passed has become one. The five of the simulation fail at d14d9341 too. Four of them are seeds, which accepted any violation, even a wrong bit. **Each now accepts only its own check's.** |
+| `verify` | Both changes, to one schedule's replicas and to a later period's evaluations, only add findings. |
+| `late_padding.py` | It fails for the reason that its entry gives. Any other error fails the test. |
+| The move of `agent/` into folders | Every name of one of its modules in the tests now exists, also in strings. Nothing else changed with it. |
+| The benchmarks | No limit of a storm has changed. torchft now waits three timeouts for a quorum, and needs half of its groups, so its earlier storms do not compare with later ones. |
+
+Two bugs were planted in the planner, and 117 endless runs were judged by each form of `checks/settling.py`. With no bug, all passed.
+
+| planted bug | old form | new forms | the run that the new forms excuse |
+|---|---|---|---|
+| A newcomer gets no 3% | 3 fail | 2 fail | Seed 252. Its spares would get no micro-batch, and add 0.5 to 2.2%. |
+| A stage with two machines takes no newcomer | 14 fail | 13 fail | Seed 30000000214. Its spare would add 3.4%, so the manual allows that. |
+
+So these runs did not tell the two new forms apart. The reader's forms of the three checks failed none of 445 seeds that the author's pass. The excuse for spares with no micro-batch stays for seed 6000002433, whose spare is turned away although it would add only 1.9% in the best stage.
+
+`test_a_tie_calls_in_a_spare`, which is new, could not set its case up in two stages once holders were counted by machine. Its set-up now turns every newcomer away, and its assertions are the same. No independent reader has seen that.

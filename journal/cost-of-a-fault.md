@@ -108,5 +108,23 @@ These are seconds with 2 GiB, of `79db420e` and `05c427ad` side by side on a qui
 | restore: until loaded | 4.4, 3.7 | 3.2, 3.2 | 4.1, 4.0, 5.1 | 3.6, 4.2 |
 | restore: until the first step's end | 11.7, 10.8 | 10.6, 10.8 | 11.2, 11.1, 12.3 | **13.8, 15.0** |
 
-A copy took 0.3 to 0.4 s, so both are still far from the limit. We cannot explain the slower first step in 7 GiB. That commit still had the [join in mid-step](newcomers-and-churn.md#churn), which would put the second worker's snapshot into that step.
+A copy took 0.3 to 0.4 s, so both are still far from the limit.
 By the profile, most of a restore is now the builders, which draw weights that are then overwritten. Skipping those draws would shift the random numbers of whatever else a builder makes, so only `CausalLM` could do it safely. That is the next thing to try.
+
+### The restores that did not end
+
+They had not hung. The 150 s were for the whole benchmark, whose restore comes last, and we had not printed when each part began. We repeated it with a time for every event, four runs at once on one disk:
+
+| | seconds from the start, in four runs at `54487615` |
+|---|---|
+| the join has ended, and a checkpoint is asked for | 111 to 114 |
+| it is saved, while steps go on | 169 to 176 |
+| both workers are killed | 176 to 186 |
+| restored | 3.2 to 4.1 later |
+
+So the limit fell before the restore. The checkpoint takes a minute there, against 13 to 18 s for a run by itself. The likely cause is the disk: eight workers each write a whole copy of 2 GiB in every step, since their stage is a pair, and the machine waited for it a fifth of the time.
+In an earlier series, which also had two runs with churn beside it, the kills came after 164 to 181 s. In its first round, when the virtual processors also waited for real ones, no run had reached its kill after 215 s.
+Every restore that began has ended: those 12, and 9 on a busy machine, eight of them in one run. They loaded within 2.1 to 5.7 s, and one in 10.6 s.
+
+**The slower first step in 7 GiB is gone.** It ended 11.6 and 11.4 s after the kill, against 11.8 and 11.6 s for `79db420e` beside it. In the four runs above it took 11.0 to 12.5 s.
+The first worker to come back restores alone, and the second joins after that step. So the [join in mid-step](newcomers-and-churn.md#churn), which `05c427ad` had and which was reverted, would have put a snapshot of 2 GiB into it. We did not run that commit again.

@@ -4,7 +4,7 @@
 110 ms or more of llama-12's step, and 3.5 s of 4.9 on a GPU. And with two replicas, 18 of 78 single losses cost a restore, since an update that two machines began needs both hashes.
 The cure that was suggested for the second needed that very copy.
 
-**Result.** Usually each layer state is copied once, by one of its holders and in idle time. All workers copy everything only if one lost host could leave a stage without a confirmed state. The run then uses the copies to *undo* an update that has lost its witness.
+**Result.** Usually each layer state is copied by two of its holders, in idle time. All workers copy everything only if one lost host could leave a stage without a confirmed state. The run then uses the copies to *undo* an update that has lost its witness.
 
 ## When to copy everything
 
@@ -37,10 +37,34 @@ In the last pair the passes themselves took 9% longer, which no copy explains. N
 
 In a test with 20 holders, the one that had finished first wrote all of its unconfirmed step, and only then its share. It now turns to its share once it sees that no replica has contributed.
 
-What is still lost against `fd492f3f`: a stop while one holder's process is dead or frozen and all others but one have stalled.
-
 A copy now overwrites the last one's file, for 20 s, after which Linux would write it to disk. For 180 MiB that took 36 ms, against 100 to 690 ms for new pages, on a busy machine.
 On a CPU the copy's share of a step does not grow with the stage, since both grow with the parameters.
+
+### Two copies
+
+With one copy of each layer state, a stop [saved nothing](bugs/lost-share-in-a-stalled-update.md) if one holder was lost while the others stalled. `bbf2f81a` needed only one holder of each stage.
+
+| option | verdict |
+|---|---|
+| **Two holders on different machines copy each layer state.** | Chosen. A worker copies 2/n of its stage, so wide groups pay almost nothing. It outlasts one lost machine in every stage. |
+| Every holder copies everything, in idle time. | It alone keeps all of the old promise. With three holders it cost 1 to 2%. But it does not shrink with the group, and its two files take twice a stage in `TMPDIR`, which a small host would have to write to its disk in every step. |
+| Two copies for certain, and the rest as far as idle time lasts. | It has the same files, and a promise that depends on timing. Not built. |
+| One holder keeps a parity of the others' shares. | It must read the whole stage, and still outlasts only one loss. Not built. |
+
+These are speeds against `d14d9341`, which had one copy, in three pairs side by side on a quiet machine. All had the same bits.
+
+| setting | copies | speed | ms of a step that copy in idle time | and before the update |
+|---|---|---|---|---|
+| llama-12 | two | 0.98, 1.00, 1.03 | 41 to 71, now 83 to 133 | 0 to 6, now 4 to 21 |
+| local-12 | two | 1.01, 1.00, 1.01 | 10 to 13, now 18 to 23 | up to 1, now up to 2 |
+| the Llama on three workers in one stage, with 24 examples a step | two | **0.92**, 1.03, 0.97 | 165 to 205, now 318 to 462 | 46 to 54, now 103 to 169 |
+| | whole | 0.99, 0.99, 0.98 | 95 to 164, now 294 to 352 | 46 to 62, now 113 to 132 |
+
+The last setting is the worst that we could think of: the narrowest group, no bubble and a short step. By the last column it loses about 2%.
+Its runs with two copies shared the machine with llama-12 and those with whole copies with local-12, which is why the former look worse. No GPU was timed.
+
+In a stop, each layer state's first holder writes it, and the second only if that has not done so in time. So the store gets no more than before.
+[What is still lost](bugs/two-lost-shares-in-a-stalled-update.md) against `bbf2f81a` needs two lost machines in one stage.
 
 ## One loss in a group of two
 

@@ -1,5 +1,59 @@
 # The last long runs
 
+## The simulation's seeds, before release 0.4
+
+**`make simulate` does not pass, and has not run whole.** Of its 143,200 seeds 45,855 ran: 43,111 of the 43,200 targeted ones, and 2,744 of the default ones. The 89 other targeted ones have 100 workers or more, and no such seed ran.
+44 failed, none with a wrong bit. Five still fail at 0f61f3ce, which has the release's `src/`. Most seeds ran once, and not again after later changes. They took 11 core-hours on Debian's Python.
+
+| code | seeds | failed |
+|---|---|---|
+| d14d9341 | 16,544 | 33 |
+| fc76c350 | 2,851 | 3 |
+| aafe4147 | 12,431 | 4 |
+| 9e54498c | 1,853 | 0 |
+| d4d0fb36 | 5,559 | 0 |
+| 05fb316f | 6,325 | 9, of which 4 were new |
+| 0f61f3ce | 325 | 5, none new |
+| c675883f, with the same `src/` and narrower checks | 4,075 | the same 5 |
+
+The last row has every seed that failed here, those of the table for release 0.3, and at least the first 50 of each targeted range, but 10 of the one with turns. At 9e54498c and d4d0fb36 the check of spares was weaker than it is now.
+
+| outcome | seeds |
+|---|---|
+| Fixed in the system | 47000001853 and 47000002527 ([a sound machine's steps were put in doubt](bugs/verdict-on-a-sum-decides-an-update.md)), 47000000370 ([a sound job was blamed](bugs/successor-blames-the-job-for-a-tie.md)), 6500000213, 6500000264 and 6500000482 ([false evictions with turns](bugs/hosts-without-a-route-are-evicted.md)), 6000001540 and 6000002260 ([evictions behind relays](bugs/evictions-when-all-relays-fail.md)), 43000000578 ([a missing eviction](bugs/death-of-a-barred-worker-had-no-event.md)), and 6000000055, 30000001850, 40000000127 and 43000000675 ([needless spares](bugs/useful-newcomer-stays-a-spare.md)) |
+| Pass after those changes, and were not traced | 43000002120 (a missing eviction, as at `bbf2f81a`), and 10000001431, 10000002692, 43000000660 and 43000000894 (spares) |
+| The check was wrong, and [was replaced](changed-tests.md#the-simulations-checks-of-pools-and-spares) | 60000000218, 60000001129, 60000001255, 60000001327, 60000001466 and 60000001767 (a restore, traced in the first two), 60000001505 (a pause), 43000001177 and 43000001879 (a right doubt), 40000000319 (a warning), 8000002099 (it crashed) |
+| The check of spares was **made weaker**, since an equal host that would slow the run now waits | 6000000882, 6000000937, 6000001004, 6000001467, 6000001514, 6000002433, 6000002446, 6000002535, 6000002568, 6000002594 |
+| Still fail | 6000000466 and 6000001978 ([all relays fail](bugs/evictions-when-all-relays-fail.md)), 26924 and 30000004306 ([a successor cannot rule out its own cut](bugs/late-or-false-evictions.md)), 47000001429 ([two wrong hosts](bugs/two-wrong-hosts-end-a-sound-job.md)) |
+
+**Those five pass at `bbf2f81a`.** A seed has other timings there, and the rules concerned are the same, as far as reading them shows. Only 26924 has failed on older code too.
+
+Seed 47000000613 passes. At ff1f54a2 its worker died between its eviction for a wrong update and the next layout, where no second event is due. The check looked too late to see that, and 5f2b40c6 mended it.
+
+## The storm's seeds, before release 0.4
+
+**`make storm` does not pass, and has not run whole.** Of 21 runs with 4,015 faults, nine failed, all on evictions. All had the reference's bits and whole checkpoints, and finished. No process grew beyond its limits.
+They ran on eight cores that other tests also used, at most two at a time, on a machine at a load of 43 to 160.
+
+| code | passed | failed |
+|---|---|---|
+| d14d9341, edited during the runs | 0, 1, 3, 4, 5, 6, 7, 9, 1000 | 2, 8, 10, 11 |
+| bb325293 | 2000 | 2001 |
+| 05fb316f | 1002 | 8 |
+| 0f61f3ce | 1003 | 10, 11, 2001 |
+
+The first row ran at a niceness of 10, which switches off the priority of etcd, the coordinator and the heartbeats. Seed 1001 was interrupted, and 1004 to 1007 and 2002 to 2005 did not run.
+
+| seed | finding |
+|---|---|
+| 2, and 2001 at bb325293 | The coordinator was lost with most hosts, and evictions were up to 0.6 s late. That resembles [the late election](bugs/election-outlasts-the-rest-of-a-deadline.md). In seed 2, a worker that had left was also evicted, after all who knew that were lost. |
+| 8, twice | A cut-off coordinator trained on with its own worker, and was then lost. The other side had evicted that worker before, and [did not know of its new fault](bugs/worker-is-lost-with-all-who-knew-of-it.md). The seed failed before release 0.3 too. The first run also had a late, a false and a repeated eviction. |
+| 10 and 11, in the first row | Half of the hosts or more lost power [together with etcd](bugs/evictions-need-etcd-in-a-failover.md). Their events came 2.2 and 2.9 s after the power was back. |
+| 10 and 2001, at 0f61f3ce | [A death counted twice.](bugs/woken-coordinator-repeats-an-eviction.md) |
+| 11, at 0f61f3ce | Twice, most hosts lost power together with etcd. Once, every host of the layout was lost or frozen, and the wait was 0.01 s over its limit. |
+
+No storm ran at `bbf2f81a`, so nothing shows whether it has each of these. `make fuzz` did not run.
+
 ## The storm's seeds, one by one, before release 0.3
 
 **`make storm` has not passed whole.** Of 17 runs with 2,442 faults, seven failed. All had the reference's bits. They had about six cores each, on a machine at a load of 90 to 290.

@@ -7,15 +7,18 @@
 | | joins that left more layers on one worker | predicted over 3% slower, with no holder gained | newcomers left as spares |
 |---|---|---|---|
 | before | 18 | 55 | 0 |
-| now | 0 | 26, each by under 50 ms | 43 |
+| at first | 0 | 26, each by under 50 ms | 43 |
 
 We had guessed at rounding, and most were that: 3 to 8%, with fewer micro-batches than workers. But some were 1.3 to 1.7 times slower.
 A stage's in-flight limit counted all later workers, so one more in the last group raised the first stage's need. If that no longer fitted, all limits were halved.
 By Little's law only the pace of the slowest group matters. So the cost model now also tries limits that count later workers as far as they are busy, and two levels between the full limit and half.
 
-What remains falls under one rule (`Planner._is_acceptable`). A newcomer may cost 3%, which is the prediction's error, 50 ms if it is a layer's third holder, and a quarter if it is the second.
+What remains falls under one rule (`Planner._is_acceptable`). A newcomer may cost 3%, which is the prediction's error, and a quarter if it is a layer's second holder.
 At first any newcomer could cost 50 ms, and those added up. In another sweep of 1,280 joins, 65 were then over 3% slower with no second holder gained, by up to 22%. Without that allowance none was, and 228 layouts had a spare, against 119.
-But then two machines turned away the third that a tie needs, so a third holder keeps it. That leaves 31 such joins, of up to 10%, and 183 layouts with a spare. A step of under 0.1 s turns nobody away.
+We then let a third holder keep it (`2514e67c`), for fear that two machines would turn away the third that a tie needs. That left 31 such joins, of up to 10%, and 183 layouts with a spare.
+A tie plans for all workers afresh, and so takes in a spare. So `a4edf36f` dropped the allowance, and none of the 1,280 joins was over 3% slower without gaining a second holder.
+But a third equal host then stayed a spare where `bbf2f81a` places it, and two older fault tests passed only once they asked for less. We reverted it: a third holder is worth 50 ms, and such joins remain: 33 in the same sweep at `05fb316f`.
+Spares are planned for together, so several may get in where one did not. A step of under 0.1 s turns nobody away. No prediction has the whole copies that a pair forces on all workers, so a last third holder gains more than it is credited with.
 Our first version let a second holder cost anything, and a small host then made a run three times slower. A worker of a machine that is in the run already is always placed, since `--workers 4` should mean four.
 
 Nine hosts trained as 3, 4 and 2 because the penalty for a narrow group was capped, and so was the same for two workers as for three. A group of two now costs 3% more.
@@ -32,7 +35,7 @@ Nine real hosts train twelve blocks in three stages, with passes that sleep. Eve
 | 500 MiB, which holds four of twelve wider blocks | now | 2.24 s | 2.95 s | **76%** |
 | 480 MiB, which gave four stages of 2, 2, 2 and 3 | now | 2.51 s | 3.09 s | **81%** |
 
-**So the target of 85% is missed where memory is what demands three hosts.** The audit's 68% was probably such a case. We did not run the older versions on it, and the machine became busy during both of our runs.
+**So the target of 85% was missed where memory is what demands three hosts.** The audit's 68% was probably such a case. We did not run the older versions on it, and the machine became busy during both of our runs.
 The second row's 70% is mostly that other work, and we first took it for the baseline.
 
 With 500 MiB, one replacement costs 4.8 s, where the target allows 3:
@@ -51,8 +54,8 @@ We had meant to make the planner leave room, which would have slowed the calm ru
 | `79db420e` | 1.87, 2.04, 2.08 s | 2.35, 2.37, 2.41 s | 80, 86, 86% |
 | `05c427ad` | 1.87, 1.98, 1.96 s | 2.24, 2.41, 2.41 s | 84, 82, 82% |
 
-**So 85% is still missed, and the two versions do not differ by more than the noise.** All nine losses of the newer one were repaired. We did not record that for the older, which may have had the room on that machine.
-A replacement now costs 2.5 to 3.7 s, with one of 5: about 1 s for the repaired step, 0.8 s for each of one or two steps with a pair, and **0.4 to 1 s for the newcomer's first step.** That last is the next thing to explain.
+**So 85% was still missed there, and the two versions do not differ by more than the noise.** All nine losses of the newer one were repaired. We did not record that for the older, which may have had the room on that machine.
+A replacement now costs 2.5 to 3.7 s, with one of 5: about 1 s for the repaired step, 0.8 s for each of one or two steps with a pair, and **0.4 to 1 s for the newcomer's first step.** [That last is explained below.](#a-newcomers-first-step)
 
 `05c427ad` also let a newcomer join in the middle of a step, as in a repair (`50ae0c4d`). Four of nine joins took that way, and a simulated step of 10 s fell below 9. But the whole runs showed no gain, so we reverted it.
 
@@ -67,6 +70,34 @@ What one replacement costs with ample memory, against a calm step of 1.65 s:
 | the interrupted step, in which two workers do the work of three | 0.85 | 0.3 |
 | three steps with eight hosts, while the new one starts | 0.65 | 0.6 |
 | two changes of layout | 0.7 | 0 |
+
+### A newcomer's first step
+
+Traces of three joins, on a busy machine, showed why that step took 2.4 to 2.6 s where a calm one took 1.9. With low in-flight limits, the whole pipeline waits for the newcomer.
+
+| cause | seconds | now |
+|---|---|---|
+| Each layer with an autograd function of the job's own is tried once in each process, which takes about three passes. This job's sleeping passes are such functions. | 0.35 | A snapshot says which kinds of pass its sender has cleared. A run without faults tries them no more often. |
+| The learner had touched its buckets' pages in advance, but the load freed them. It counted room for builders and second copies, which a snapshot into built layers does not need. | 0.1 | They stay. |
+| After steps with a pair, every worker expected another whole copy, and so did not copy its share in idle time. | 0.08 | A new layout forgets that. |
+| The snapshot of 48 MiB. | 0.15 | Unchanged. |
+
+We had guessed at a lazy import in the first backward pass. The three changes were timed only together, and the first helps only jobs with their own autograd functions or hooks.
+
+These are all the runs since, with 500 MiB, each on eight cores, in pairs side by side with the same seed. The bits were not compared in them.
+
+| the rest of the machine | `d14d9341` | with the changes | the newcomer's first step, before and after |
+|---|---|---|---|
+| only such runs, 60 s each | 86.2, 85.9, 87.0, 88.0% | **87.3, 87.4, 88.7, 89.3%** | 2.06 to 2.19 s, and 1.89 to 2.10 s |
+| four runs of `large_state.py`, which kept the disk full of work; 80 s each | 77.9, 81.4, 77.3% | **78.6, 79.8, 80.2%** | 2.2 to 3.1 s, and 2.1 to 2.8 s |
+
+Single runs on four cores of a busy machine gave 75.6% before, with traces on, and 86.3 and 88.7% after.
+
+**So 85% is reached on a machine that does nothing else, and the older commit reaches it there too.** The changes add 1 to 2 points. The runs that gave 82 to 84% had not been on a quiet machine, as we wrote above:
+they too ran beside `large_state.py`, and beside that the target is still missed. A new host then takes 6 to 12 s to start, and the pair has to work for longer.
+
+That start is what is left. While a pair does the work of three, the run loses nearly a third of its time, so each second of a start costs about 1.5 points.
+In two timelines a new host was ready after 5.3 and 6.2 s: 2.8 to 3.7 s to start Python and import PyTorch, 1.3 to 1.5 s for the preflight, 0.5 s to match the run and its data, and 0.6 s for the rest. It then waits for the step's end.
 
 ## A small host's preflight
 

@@ -68,7 +68,7 @@ The tests that plant bugs are unchanged. We also planted six by hand, and ran on
 
 ## Every run
 
-All were on one machine of 32 cores, while other work kept it busy.
+All were on one machine of 32 cores, while other work kept it busy, unless a row says otherwise.
 
 | code | tests | result |
 |---|---|---|
@@ -79,8 +79,12 @@ All were on one machine of 32 cores, while other work kept it busy.
 | 9603830a | the 606 short tests of processes and sockets, three at once on four cores beside two busy processes | One failed, from another change. |
 | 78901410 | ten trials that had failed or that bound a time, in the same way | All passed. |
 | 4fa18665 | 119 tests of 5 to 13 s with real processes, three at once on four cores | All passed. |
+| b784f6c4 | all | 14 failed, all from new changes. |
+| de4b272b | all | Passed, in 24 minutes with the set-up. |
+| d14d9341 | all, twice, with nothing else running | Passed, in 25 minutes here and in 22 on the CI server. |
+| 54487615 | all, for 13 minutes beside 16 busy processes and other work, at a load of up to 197 | 5 of 8,273 failed, in 32 minutes. Four came from a change to the planner, which we reverted. One [was a race](changed-tests.md#a-restore-that-depended-on-the-election), like the second below. |
 
-The process tests have not yet passed three times running.
+So the process tests have passed three times running, but not yet beside 16 busy processes.
 
 ## Two failures of the merged code
 

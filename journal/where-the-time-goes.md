@@ -8,7 +8,7 @@ So the tables have cluster-512, and the same hosts with half the batch, which is
 The hosts are virtual and unequal (300 to 1,015 tokens a second in the plain loop), their traffic goes through a tunnel that uses their own core, and their clocks differ by up to some 30 ms.
 
 `python benchmarks/report.py breakdown` makes the tables from a run's traces and the hosts' samples. It also reads the directory of any run that was given `--trace`.
-**[The third table](#the-third-table) is the current one.** The raw figures are in [cluster-512.jsonl](../benchmarks/results/cluster-512.jsonl).
+**[The fourth table](#the-fourth-table) is the current one.** The raw figures are in [cluster-512.jsonl](../benchmarks/results/cluster-512.jsonl).
 
 ## The first table: `fd492f3f`
 
@@ -206,7 +206,7 @@ The start's limit is one ideal step, and the 3.9 s of a core that importing PyTo
 
 **Of the 2.9 s above the limit, 1.3 are an idle core, 1.0 the network and the hypervisor, and 0.5 the training thread itself.** The last worker of a stage is still a host that is slow just then, and another one in each step.
 It runs its last pass 0.9 s after the median worker. The all-reduce then adds 0.2 s, where it added 0.4 to 0.5. The targets of 70% and 60% are each missed by about 0.1 to 0.2 s.
-In the start, step 1 is now the larger part: it takes 14 s for 9.3, with cold memory and equal quotas. The last tenth to join ran the plain loop at 92% of the mean speed.
+In the start, step 1 is now the larger part: it takes 14 s for 9.3, mostly in its forward passes, with cold memory. The last tenth to join ran the plain loop at 92% of the mean speed.
 
 | other runs on those hosts | first layout | step | elections | healthy workers evicted |
 |---|---|---|---|---|
@@ -245,6 +245,76 @@ No healthy worker was evicted or left out, and nothing was restored. The calm st
 - The eighth's own step cost 1.3 s. The harness, which counts until steps are steady again, gives 5.4 s, and 1.6 s for the return.
 - A join costs about 0.5 s, which is more than that host adds in four minutes.
 
+## The fourth table
+
+The question: on 1,000 hosts, or else on the most that can be had, does the release's code start, and are the steps after a failover steady at once? What is its share of the ideal beside `d14d9341` on the same hosts?
+
+**We asked for 1,000 hosts a fourth time, and were refused.** So this is `6890274a` on 497 workers, two spares and the store. The release differs from it only in the planner and in the cutting of modules.
+The hosts are of the first two tables' kind. Their ideal was 368,253 tokens a second (371,543 before and 364,977 after the first two runs; 369 to 1,013 for one host). The later runs use that ideal too.
+They were much less steady than the third table's: calm steps of one run took 8.1 to 10.4 s, where those took 9.1 to 9.7.
+
+| the mean of 10 or 11 steps, in the order of the runs | step 1 after | step | median | share of the ideal |
+|---|---|---|---|---|
+| `6890274a`, with cold disks | 41.5 s | | | |
+| `d14d9341` | 32.6 s | 8.43 s | 8.35 s | 67.6% |
+| **`6890274a`** | 35.0 s | 8.83 s | 8.63 s | **64.5%** |
+| `6890274a`, half the batch; we ran a command on all hosts during its two slowest steps | 27.3 s | 5.44 s | 5.11 s | 52.4% |
+| `d14d9341`, half the batch | 24.8 s | 4.97 s | 4.77 s | 57.2% |
+| **`6890274a`** | 30.3 s | 8.83 s | 8.52 s | **64.5%** |
+| `d14d9341` | 29.4 s | 8.91 s | 8.75 s | 63.9% |
+| `6890274a`, half the batch again | 27.9 s | 5.35 s | 5.06 s | 53.2% |
+| PyTorch's ZB-V with four stages, on 496, over four steps; it ran just before the row above | | 15.97 s | 15.46 s | 35.7% |
+
+**The targets of 70% and 60% are missed, and so is twice the peer: Unbroken is 1.81 times as fast.** The two commits cannot be told apart in two pairs: the new one was 4.5% slower, and then 1% faster. With half the batch it was 7 to 9% slower in both runs, mostly in steps 5 to 9, and its starts were 1 to 3 s longer throughout.
+We suspect [the quicker exchanges of relays](faults-at-size.md#relays-in-one-rack), which now fall into a run's first minute, but have not tested that. From step 10 on, those three runs took 4.9, 5.0 and 4.9 s a step, the last being `d14d9341`'s.
+A command of ours also ran on all hosts during the peer's first timed step, which was not its slowest. In its last step, 85 of its workers did not finish cleanly.
+Every start had one election, and no healthy worker was evicted. `verify` passed on all of Unbroken's runs. Their hashes are the second table's for all 71 and 14 steps that they share, and so `bbf2f81a`'s for the nine that it ran. We did not run `bbf2f81a` on these hosts.
+The restart from a checkpoint, and the loss of the coordinator in a start, were not repeated.
+
+| `6890274a`, two-way with 4 groups | cluster-512, first run | second run | half the batch, first run |
+|---|---|---|---|
+| the limit of a step | 5.70 s | 5.70 s | 2.85 s |
+| *the start: seconds at which half, 90% and the last host* | | | |
+| had checked the job and joined | 16.9, 17.7, 19.7 | 9.5, 12.0, 14.3 | 13.3, 15.1, 16.6 |
+| had built its layers and begun | 20.8, 20.8, 20.9 | 16.4, 16.4, 16.4 | 19.0, 19.1, 19.1 |
+| had voted on step 1 | 33.1, 33.7, 33.8 | 28.7, 28.8, 28.9 | 25.9, 26.2, 26.2 |
+| until 90% had joined: the mean core was idle; the store's busy cores, of 8 | 56%; 6.4 | 39%; 4.9 | 52%; 6.4 |
+| *a step: ms at which half, 90% and the last worker* | | | |
+| had run its last pass | 7,499, 7,776, 8,348 | 7,255, 7,560, 8,211 | 4,070, 4,301, 5,016 |
+| had voted | 8,218, 8,506, 8,618 | 8,180, 8,364, 8,566 | 4,751, 5,155, 5,278 |
+| had the decision | 8,688, 8,711, 8,745 | 8,601, 8,663, 8,719 | 5,336, 5,386, 5,436 |
+| *the mean worker's wall time in a step, in ms* | | | |
+| computing: passes; checks, the update and the event loop | 6,878; 95 | 6,719; 120 | 3,486; 76 |
+| sending: the all-reduce's own work | 77 | 72 | 74 |
+| waiting for the first input; for later ones | 150; 366 | 132; 340 | 143; 367 |
+| waiting for the all-reduce; for the decision | 731; 421 | 820; 427 | 702; 516 |
+| *the mean core in a step:* idle; stolen | 16.7%; 5.1% | 19.1%; 4.3% | 28.4%; 4.8% |
+| *why the last worker of each stage was last: ms more than the stage's mean* | +661 | +777 | +651 |
+| more work; a slower host; more waiting | -266; +911; +19 | -105; +444; +435 | -434; +700; +361 |
+
+Of the 3.1 s above the limit, 1.1 are in the passes, and 1.7 are waits, mostly for a host that is slow just then. In the start, the store is now near its limit, and the hosts wait for it.
+
+### Ten faults a third time
+
+The first of those runs went on through the same ten faults, in 594 s. **It kept 95.0% of its calm speed, where the target is 97%:** 9.29 s a step against 8.83. Nothing was restored.
+
+| fault | evicted after | next layout after | its step; for a failover, the next three |
+|---|---|---|---|
+| a crash, twice | 0.05, 0.0 s | 0.8, 0.7 s | 9.5, 9.2 s |
+| a freeze, twice | 4.1, 3.9 s | 2.5, 2.2 s | 9.6, 10.5 s |
+| a cut, one way and both ways | 4.0, 4.0 s | 3.7, 2.1 s | 11.5 and 10.2; 9.9 s |
+| one host at half speed for 30 s | | | 8.7, 8.4, 9.3, 8.8 s |
+| the coordinator crashes, and the other spare wins | | 2.2 s | 15.2; 9.6, 9.8, 7.2 s |
+| that again | | 1.7 s | 9.8; 7.9, 8.6, 8.7 s |
+| 63 hosts crash | 3.9 s | 1.5 s | 11.8 s, where 10.0 is usual without them |
+| they return, and all work two steps after they are ready | | | 10.1 s |
+
+- **The steps after a failover are steady at once.** Their means are 8.9 and 8.4 s, where they were 0.5 s above the calm ones. So the second failover cost 1 s at most.
+- **The first one's step lost 6.4 s.** It was the first after a join, and had already run for 10.7 s when the coordinator crashed, with less than half of the votes in. It ended 3.3 s after the crash. We have no trace of what held it up.
+- **An eighth costs 1.8 s in its step.** The harness again gives 4.9 s, since the hosts restart within its window. With half the batch we kept them away for 45 s, and it gave 2.0 s, and 2.6 s for their return.
+- A returning host worked 3.5 to 16 s after it was ready, which is two steps at most. With half the batch, it took three at most.
+- The rest of the 30 s is spread over many steps. One host took 1.7 s for one layer's forward pass, one healthy worker was suspected and taken straight back, and the planner left one out for three steps.
+
 ## On one machine
 
 One traced run each, of `bd7948d4` and `de4b272b`, on 12 cores. The traced rows are means over seven and eight steps. local-12's were late ones, when the rest of the machine was idle. llama-12 had a second layout, and other tenants disturbed it.
@@ -271,14 +341,14 @@ The passes alone exceed the limit, through Python, the job's small micro-batch a
 
 ## What would break first at 4,000 hosts
 
-These are extrapolations from the third table's 497 hosts, with one core for the coordinator.
+These are extrapolations from the third and fourth tables' 497 hosts, with one core for the coordinator.
 
 | part | measured on 497 | it runs out at about |
 |---|---|---|
-| the store and etcd, in a start | 3.6 to 4.3 of 8 cores | 1,000 hosts. That only slows the start, and a larger store cures it. |
-| **a successor, in a failover** | 1.1 to 1.5 s from its election to its plan | **1,400 to 2,000 hosts.** That is still 2 to 3 ms for each host, though [the tables no longer grow with the square](faults-at-size.md). In the simulation a successor with the work of 1,400 hosts evicts nobody, and one with that of 2,000 does after 11 s. |
-| the coordinator's core, in calm steps | 0.19 to 0.24 | 2,100 to 2,600 hosts |
-| a plan | 0.2 to 0.4 s, in which the coordinator answers nobody | about 2,000 hosts, where its hosts begin to doubt it |
-| the job | filling the pipeline, the tail and the all-reduce take 1.2 to 1.3 s at either batch size | At 4,000 hosts the ideal step is 0.8 s, so its share would be near 35%. |
+| the store and etcd, in a start | 3.6 to 6.4 of 8 cores | 600 to 1,000 hosts. That only slows the start, and a larger store cures it. |
+| **a successor, in a failover** | 1.1 to 1.6 s from its election to its plan | **1,400 to 2,000 hosts.** That is still 2 to 3 ms for each host, though [the tables no longer grow with the square](faults-at-size.md). In the simulation a successor with the work of 1,400 hosts evicts nobody, and one with that of 2,000 does after 11 s. |
+| the coordinator's core, in calm steps | 0.19 to 0.31 | 1,600 to 2,600 hosts |
+| a plan | 0.2 to 0.55 s, in which the coordinator answers nobody | 1,500 to 2,000 hosts, where its hosts begin to doubt it |
+| the job | waits take 1.2 to 1.7 s at either batch size | At 4,000 hosts the ideal step is 0.7 s, so its share would be near 30%. |
 
-So a failover breaks first. Next we would have the relays merge their workers' inventories, which nearly all say the same.
+So a failover breaks first, and the coordinator's core and its plans soon after. Next we would have the relays merge their workers' inventories, which nearly all say the same.

@@ -64,6 +64,11 @@ Step 1 came after 23 to 27 s, against 10 s, since every block had its own class 
 - **An `autograd.Function` can be seen through.** It gives its results their gradient afterwards, so it is one call.
 - **`torch.utils.checkpoint` can stay.** Its backward pass would call other layers' blocks, so each module within it gets its own instead.
 - The test of memory found that a spot checker's cache did not count frozen weights: 970 MiB at a limit of 700.
+- An independent tester found three more silently wrong models, each on a branch that the first micro-batch skips. A `Beta` sample was drawn anew in each layer, a generator of the `forward`'s own did not advance in a replay,
+  and a mask from TorchScript or `vmap` was computed from stand-ins of zeros. The replay trusted that it sees everything. Now it does not: a stand-in has no memory, so any unseen use stops the run, and so does any unseen move of PyTorch's generator on the CPU.
+  Every `autograd.Function` is a call, and the log has the state of each generator that a call is given. Another layer's weights and buffers get a class that refuses a block's use of their values.
+- In longer runs a checker still grew, to 1,270 MiB in 40 steps with blocks of 35 MB. We suspected the samples of updates and holes in the heap. `mallinfo2` showed live memory instead, 32 MiB more for each layer that the cache had dropped:
+  a cut layer lies in cycles of references, and Python collects by the number of objects. `Model.keep` now collects once 8 MiB of dropped weights linger, in workers too. The same run's checkers then stayed below 500 MiB.
 - **The last layer needs no names for its results,** since it sends no log. But a tensor without a gradient counts as a call only by its name, so every model that shifts its labels after the head was refused.
   That refusal had hidden a `forward` that replaces one of the model's own buffers, which now has a rule of its own.
 

@@ -14,6 +14,8 @@
 
 Together they should take cluster-512 from 63% of the ideal to 65 or 66%, and from 50% to 53 or 54% with half the batch. **That misses the targets of 70 and 60%.**
 
+[A later experiment](the-calm-step.md) found that stealing as a whole is worth 8 to 11% on real hosts.
+
 ## The replay
 
 `benchmarks/stealing_model.cpp` at commit `1ecccbae` plays a step pass by pass, with the load reports and the all-reduce's four hops. Each host replays a real one's speed, in steps of 20 ms, and its time in the all-reduce.

@@ -87,3 +87,15 @@ def test_a_model_with_two_kinds_of_mask_takes_a_later_batch_with_padding(tmp_pat
     if run.process.returncode and "no layer has passed on" not in run.errors:
         pytest.fail(run.errors)
     assert len(run.all("step")) == 3
+
+
+def test_a_builder_may_convert_the_weights_that_it_has_loaded() -> None:
+    stored = torch.randn(128, 128).bfloat16()
+
+    def build() -> nn.Module:
+        model = Base()
+        for block in model.blocks:
+            block.table = nn.Parameter(stored)  # As `from_pretrained` assigns what it has read.
+        return model.float()
+
+    assert torch.equal(state_of(build)["blocks.0.table"], stored.float())

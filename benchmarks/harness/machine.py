@@ -15,6 +15,7 @@ import psutil
 from harness.settings import ROOT
 
 UNBROKEN = (sys.executable, "-m", "unbroken")
+BUSY_LOOP = (sys.executable, "-c", "while True: pass")
 
 # The ideal and the peers get the thread and allocator settings of Unbroken's workers, as its fork server sets them.
 # With its defaults, malloc returns memory after each backward pass, and the next forward pass faults it in again.

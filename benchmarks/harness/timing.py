@@ -4,7 +4,6 @@ import hashlib
 import json
 import math
 import statistics
-import sys
 import time
 from collections.abc import Mapping, Sequence
 from contextlib import ExitStack
@@ -12,7 +11,7 @@ from dataclasses import dataclass, field
 from itertools import pairwise
 from typing import IO, Any
 
-from harness.machine import NamedProcess, peak_memory, pin, processor_seconds, started
+from harness.machine import BUSY_LOOP, NamedProcess, peak_memory, pin, processor_seconds, started
 
 Event = dict[str, Any]
 _REPORT_SPREAD = 2.0
@@ -98,7 +97,7 @@ def run_trainer(
             peaks = {pid: max(peak, peak_memory(pid)) for pid, peak in peaks.items()}
             used[newest] = processor_seconds(process.pid)
             if slowdown and event["step"] == slowdown.after:
-                busy.enter_context(started([sys.executable, "-c", "while True: pass"], [cores[slowdown.worker]], {}))
+                busy.enter_context(started(BUSY_LOOP, [cores[slowdown.worker]], {}))
             if slowdown and event["step"] == slowdown.until:
                 busy.close()
         return RunLog(start, events, list(peaks.values()), process.wait(), used)

@@ -23,6 +23,8 @@ ENVIRONMENT = TUNING | {
     "TORCH_CPP_LOG_LEVEL": "ERROR",
     "PYTHONWARNINGS": "ignore",
 }
+_JOIN_TIMEOUTS = 3
+"""torchft's quorum waits this many timeouts for a live group, which may still be waiting in a failed all-reduce."""
 Argv = list[str]
 
 
@@ -33,6 +35,8 @@ class Peer:
     name: str
     """One of PEERS. "torchft-flat" has no stages: each worker is a replica."""
     schedule: str = "1f1b"
+    timeout: float = DEADLINE
+    """Seconds that its workers wait for each other's tensors."""
 
 
 @dataclass(frozen=True)
@@ -55,7 +59,7 @@ def peer_config(peer: Peer, setting: Setting, seconds: Sequence[float], director
     schedule = SCHEDULES[peer.schedule if stages > 1 else "1f1b"]
     cuts, job = _even_cuts(seconds, stages * schedule.chunks), str(ROOT / setting.job)
     return PeerConfig(
-        job, list(setting.arguments), stages, schedule, cuts, directory, int(setting.save_every), DEADLINE
+        job, list(setting.arguments), stages, schedule, cuts, directory, int(setting.save_every), peer.timeout
     )
 
 
@@ -87,8 +91,10 @@ def commands(peer: Peer, config: PeerConfig, workers: int, address: str, separat
         else:
             alone = ["RANK=0", "WORLD_SIZE=1", f"MASTER_PORT={ports[group]}"]
             hosts.append([*where, *alone, *_python(*program)])
-    least_groups = 1 if separate_hosts else workers // stages  # With no faults, no group need ever be left behind.
-    lighthouse_command = _python("peers.services", "lighthouse", address, lighthouse, least_groups)
+    # With no faults, no group need ever be left behind. With a minimum of one, a new lighthouse lets one train alone.
+    least_groups = max(workers // stages // 2, 1) if separate_hosts else workers // stages
+    join = _JOIN_TIMEOUTS * peer.timeout
+    lighthouse_command = _python("peers.services", "lighthouse", address, lighthouse, least_groups, join)
     return Commands([lighthouse_command, *services] if stages > 1 else [lighthouse_command], hosts)
 
 

@@ -60,6 +60,7 @@ def _manager(config: PeerConfig, stage: Stage, group: int) -> Manager:
         # A fixed global batch can be divided only once the quorum is known.
         use_async_quorum=False,
         timeout=timeout,
+        connect_timeout=timeout,
         replica_id=f"group_{group}",
         init_sync=False,
         quorum_retries=100,  # To outlive a restart of the lighthouse.

@@ -35,7 +35,7 @@ spec:
       securityContext: {runAsNonRoot: true}
       initContainers:
         - name: wait
-          image: registry.example.com/unbroken:0.3.0
+          image: registry.example.com/unbroken:0.4.0
           # It sleeps first, so that a finished run that was given more steps has begun again by the first look.
           command:
             - sh

@@ -35,7 +35,7 @@ spec:
             matchLabels: {app: unbroken, role: host}
       containers:
         - name: host
-          image: registry.example.com/unbroken:0.3.0
+          image: registry.example.com/unbroken:0.4.0
           args:
             - join
             - examples/gpt.py

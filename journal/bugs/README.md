@@ -21,7 +21,8 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 | [The upgrade from 0.2 dropped what etcd remembered of a run](upgrade-drops-etcd-s-memory.md) | fixed |
 | [Hosts that were stopped in turn during a long update saved nothing](stuck-stage-does-not-join-a-stop.md) | fixed |
 | [A stop saves nothing during the first update that stalls on most of a stage's holders](first-stall-of-all-holders-saves-nothing.md) | fixed |
-| [A stop in a stalled update saves nothing if a holder is lost too](lost-share-in-a-stalled-update.md) | **open** |
+| [A stop in a stalled update saves nothing if a holder is lost too](lost-share-in-a-stalled-update.md) | fixed |
+| [A stop in a stalled update saves nothing if two machines of a stage are lost too](two-lost-shares-in-a-stalled-update.md) | **open** |
 | [A stop just after a tie saves nothing, if the coordinator has seen the tie](tie-drops-the-earlier-step.md) | **open** |
 | [Without room in `TMPDIR` or in memory, a stop in a long update saves nothing](long-update-without-room-in-tmpdir.md) | **open** |
 | [A `--retract` to a damaged checkpoint was no longer taken back](failed-retract-is-not-taken-back.md) | fixed |
@@ -151,11 +152,13 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 | [`run` deleted any of the user's folders in TMPDIR whose name began with `unbroken-etcd-`](run-deletes-folders-named-like-its-own.md) | fixed |
 | [etcd often missed a run's last checkpoint, so an old copy was resumed in silence](last-checkpoint-is-not-registered.md) | fixed |
 | [A launch no longer updated the run's record](launch-left-the-record-as-it-was.md) | fixed |
+| [A verdict on one result of a step counted against both sides of a tie about another](verdict-on-a-sum-decides-an-update.md) | fixed |
 
 ## Wrong answer
 
 | bug | status |
 |---|---|
+| [A block that first uses another layer's weight after step 1, and only to choose, chooses wrongly](late-choice-by-a-stand-in.md) | fixed |
 | [With any `unchecked` name, a count that has no name of its own gets no trial](unchecked-hides-other-counts.md) | fixed |
 | [A builder that reuses a NumPy array can get other initial weights](reused-array-gives-other-weights.md) | fixed |
 | [A count can act in a way that the reading of the code misses](count-acts-unseen-by-the-reading.md) | fixed |
@@ -529,19 +532,23 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 | [With `--checks all`, a run stays paused after its second machine is back](checks-all-pauses-for-good.md) | fixed |
 | [With a garbling host, a short pause of a sound host ends the run](garbler-and-a-hiccup-end-the-run.md) | fixed |
 | [With logins to etcd, a failover could take minutes, or never end](logins-to-etcd-hold-up-a-failover.md) | fixed |
+| [Logins can still hold up a failover, if etcd is short of processor time](logins-swamp-a-busy-etcd.md) | **open** |
 | [ZeroMQ could abort a worker that had closed a connection in mid-message](zeromq-aborts-after-a-hang-up.md) | fixed |
 | [`export` of a live run began again for ever if checkpoints were cleaned up faster than it read them](export-outpaced-by-the-run.md) | fixed |
 | [`replay` of a run on S3 died of a segmentation fault](replay-on-s3-crashes.md) | fixed |
 | [deploy/slurm.sh never restarted a task that got SIGTERM, or that found etcd away](slurm-gives-up-a-task-that-ends-alone.md) | fixed |
+| [A run that a tie had paused blamed the job when the coordinator's side was lost](successor-blames-the-job-for-a-tie.md) | fixed |
 
 ## Broken promise
 
 | bug | status |
 |---|---|
+| [On busy hosts, a dead worker's last sighting moved forward, and its eviction was late](sightings-grow-younger.md) | fixed |
 | [The export lacks the extra state of a `model` itself](export-lacks-the-model-s-extra-state.md) | fixed |
 | [A run that was extended kept the rate that its scheduler had for the step after the end](next-rate-outlives-a-new-end.md) | fixed |
 | [A coordinator that was elected after the run had finished evicted healthy workers](successor-evicts-a-finished-run.md) | fixed |
 | [Hosts that started one after another all connected to the coordinator](trickling-crowd-is-not-seen.md) | fixed |
+| [`unbroken stop` misses a host that is still starting](stop-misses-a-starting-host.md) | **open** |
 | [Gemma 3 and ModernBERT, as a `model`, stop at the first batch with padding](late-padding-stops-a-module.md) | **open** |
 | [A count for a log is refused if it shares a dictionary with a setting](count-among-settings-is-refused.md) | **open** |
 | [A `collate` with its own generator was refused with a false cause](own-generator-in-collate-blames-a-layer.md) | fixed |
@@ -751,6 +758,11 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 | [With no fault, a worker used more memory than `plan` said, and than `--memory` allowed](worker-exceeds-the-plan.md) | fixed |
 | [Without etcd, the loss of a second host delayed the eviction of the first](later-loss-restarts-the-wait-for-a-rival.md) | fixed |
 | [`chaos` passed a late eviction, and looked for no false one](chaos-passes-a-late-eviction.md) | fixed |
+| [Where hosts take turns at the coordinator, a healthy one that had lost its relays was evicted](hosts-without-a-route-are-evicted.md) | fixed |
+| [A coordinator that wakes can make a death count twice, if a watcher had reported it](woken-coordinator-repeats-an-eviction.md) | **open** |
+| [The death of a barred worker could have no event](death-of-a-barred-worker-had-no-event.md) | fixed |
+| [With few micro-batches, a newcomer that would help stayed a spare](useful-newcomer-stays-a-spare.md) | fixed |
+| [If all of a host's relays fail together with something else, an eviction can be late or false](evictions-when-all-relays-fail.md) | **open** |
 | [`export` called a sound checkpoint damaged, if a return to it had been cut short](export-during-a-return.md) | fixed |
 | [`status` called a killed run live if another run had the same --ports](another-run-on-the-same-port.md) | fixed |
 | [`status` calls a run dead that was killed just after `finished`](finished-run-is-called-dead.md) | fixed |

@@ -11,7 +11,7 @@ unless that runs the job's own code or the last one was slow. So PyTorch's own o
 
 **Fix.** Each layer state is copied by one of its holders, while that waits for its peers. The [shares](../earlier-state.md#shares) make up the step before.
 
-**Cost.** Each worker copies a third of its state or less, mostly in idle time. The shares need all their holders, so a stop still saves nothing if one is lost while the others stall.
+**Cost.** Each worker copies a third of its state or less, mostly in idle time. The shares needed [all their holders](lost-share-in-a-stalled-update.md).
 
 **Test.** `tests/agent/test_stopping.py::test_three_replicas_save_the_step_before_the_first_stall_of_pytorch_s_own_optimizer`,
 `tests/simulation/test_single_losses.py::test_the_shares_make_up_the_step_before_an_update_that_stalls_on_most_holders`.

@@ -16,7 +16,7 @@ the first and forbids it in the second, so every design breaks it in one of them
 | A host dies, and 0.78 deadlines later so do the coordinator and all watchers. | That host wakes after 0.79 deadlines, just as the surviving host is cut off. | Late, until the doubt in etcd has stood. A living host reports its own frozen worker in time. |
 | In a large run, a running worker is cut off from a winner that neither was a watcher nor ran the last coordinator. Those stand first. | Its first packet on that unused path takes over a deadline. | Late: it gets 1.8 deadlines, since a whole relay's workers would go with it. |
 | A host is cut off from etcd for good, and so never finds the new coordinator. | It gets etcd back after a deadline. | In time. |
-| A link is broken at one end. | It is broken at the other. | The end with more cuts of late, so a first cut can go against the healthy one. |
+| A link is broken at one end. | It is broken at the other. | The end with more cuts of late, or else one that has been silent. So a first cut can go against the healthy one. |
 | A link is broken, and one end keeps stalling. | The link is sound, and that end is never awake when a ping is due. | Late, until three stalls have passed. |
 
 **Test.** `tests/simulation/test_known_issues.py` has an expected failure for each row but two. The third is a step of

@@ -3,6 +3,7 @@
 Severity: crash or hang. Status: open.
 
 **How it showed.** Seed 47000000119 had wrong sums on two machines, exited 1 and blamed the job. The simulation's check excused that. Seed 47000000899 does the same with wrong updates.
+In seed 47000001429 one such host is barred, and the run cannot spare the other. That one twice contradicts the history in a step that is computed again, so the run exits 1 and says to check the machine with `replay`.
 
 **Found by.** An independent reader of the tests, and the simulation with a narrower excuse.
 
@@ -13,4 +14,4 @@ An excuse only for updates that never repeat failed 1 of 400 seeds. Left to try:
 
 **Cost.** None.
 
-**Test.** `tests/simulation/test_bad_machines.py::test_two_hosts_with_wrong_sums_end_no_sound_job`. For updates, `tests/simulation/test_open_seeds.py::test_two_hosts_with_wrong_updates_end_no_sound_job` is expected to fail.
+**Test.** `tests/simulation/test_bad_machines.py::test_two_hosts_with_wrong_sums_end_no_sound_job`. For updates, `tests/simulation/test_open_seeds.py::test_two_hosts_with_wrong_updates_end_no_sound_job` and the test after it are expected to fail.

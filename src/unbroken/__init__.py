@@ -6,4 +6,4 @@ from unbroken.job import Job
 from unbroken.step_number import at_step, current_step
 
 __all__ = ["Job", "accumulate", "at_step", "current_step", "data"]
-__version__ = "0.3.0"
+__version__ = "0.4.0"

@@ -192,6 +192,15 @@ def without_modes() -> Iterator[None]:
         yield
 
 
+class TensorWithoutValues(Tensor):
+    """Has a shape, a type and a device, but no memory. A subclass answers operations in `__torch_dispatch__`."""
+
+    __torch_function__ = torch._C._disabled_torch_function_impl  # type: ignore[assignment]
+
+    def __new__(cls, shape: Any, dtype: torch.dtype, device: torch.device | str) -> Any:
+        return Tensor._make_wrapper_subclass(cls, shape, dtype=dtype, device=torch.device(device))
+
+
 def without_top_mode(mode: object) -> AbstractContextManager[object]:
     """Takes this `TorchFunctionMode` off for a while, unless another has been put on top of it."""
     is_on_top = torch.overrides._get_current_function_mode() is mode

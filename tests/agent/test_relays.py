@@ -116,6 +116,16 @@ def test_a_thousand_hosts_share_their_relays_evenly_and_a_failover_keeps_them() 
     assert f"{lost}:1" not in successor.table.relays and len(successor.appointed) == 32
 
 
+def test_a_successor_that_hears_none_of_its_relays_appoints_others_well_within_a_deadline() -> None:
+    """Seed 6500000482 of the simulation, in which all hosts were restarted."""
+    successor = Relays("new:1", m.RouteTable(1, "old:1", ("a:1", "b:1", "c:1", "d:1"), turns=4), 64, 5)
+    successor.review(_heartbeats(40, successor, 1), 1, size=120)
+    assert not successor.appointed
+    for now in (2.1, 2.2):
+        successor.review(_heartbeats(40, successor, now), now, size=120)
+    assert len(successor.appointed) == 4 and len(successor.table.relays) == 8
+
+
 def test_a_relay_that_is_stopping_stays_until_another_runs() -> None:
     relays = Relays("c:1", m.RouteTable(), 64, 5)
     for now in (1, 2):
@@ -187,6 +197,20 @@ def test_few_hosts_of_a_thousand_dial_the_coordinator_and_none_past_a_live_relay
             dialling[now] += selector.review(now, silence=now)
             assert selector.to_try(now, silence=now) == [selector.address]
     assert max(dialling.values()) < 100 and dialling.total() == (0 if lag else 1000)
+
+
+def test_a_host_whose_last_live_relay_hears_no_coordinator_finds_one_that_does() -> None:
+    """Seed 6500000264 of the simulation."""
+    selector = RouteSelector("host", 0.0, 5)
+    selector.choose(m.RouteTable(1, "c:1", tuple(f"{relay}:1" for relay in range(4)), turns=2), alone=False)
+    dead, cut_off = selector.relays
+    selector.answered(m.Route(dead, 7), direct=False, silence=0)
+    selector.dropped(dead)
+    for now in (2.0, 2.5, 3.0):
+        for relay in set(selector.to_ask(now, silence=now)) - {dead}:
+            selector.hear_relay(relay, m.RelayState(7, now if relay == cut_off else 0.01), now)
+        assert not selector.review(now, silence=now)
+    assert set(selector.to_try(3.0, silence=3.0)) - {dead, cut_off}
 
 
 def _await_routes(coordinator: Socket, count: int, closed: bool) -> None:

@@ -249,10 +249,25 @@ def test_every_kind_of_fault_is_injected_and_every_promise_holds(tmp_path: Path)
         (tmp_path / "hurry").touch()
         (result,) = chaos.wait().all("verdict")
     assert result["passed"] and len(result["findings"]) == 5 and result["goodput"] > 0
-    assert chaos.all("evicted") and chaos.all("restored")
+    assert chaos.all("evicted")
+    # Faults that happen to hit one coordinator after another can keep the run from its first checkpoint.
+    (power,) = (fault for fault in chaos.all("fault") if fault["kind"] == "power")
+    saved = [event["step"] for event in chaos.all("saved") if event["time"] < power["time"]]
+    restored = [event["step"] for event in chaos.all("restored") if event["time"] > power["time"]]
+    assert not saved or (restored and restored[0] >= max(saved))
     hit = set(_injected_kinds(tmp_path / "run"))
     # The coordinator's host may have been dead already.
     assert hit >= set(kinds) - {"coordinator", "stage", "cut" if why_no_cuts() else ""}
+
+
+def test_every_promise_holds_through_the_restore_after_a_loss_of_power(tmp_path: Path) -> None:
+    faults = _fault_file(tmp_path, {"at": 10, "kind": "power", "seconds": 1})
+    flags = ["--workers=2", "--stages=2", "--deadline=3", "--save-every=1", "--faults", faults, "--json"]
+    with Command("chaos", _paced(tmp_path), "--dir", tmp_path / "run", *flags) as chaos:
+        chaos.wait_for("fault")
+        (tmp_path / "hurry").touch()
+        (result,) = chaos.wait().all("verdict")
+    assert result["passed"] and len(result["findings"]) == 5 and chaos.all("restored")
 
 
 def test_a_coordinator_that_is_asked_to_leave_hands_over_and_evicts_nobody(tmp_path: Path) -> None:

@@ -275,6 +275,18 @@ def test_an_evaluation_may_be_added_be_given_other_files_and_be_dropped(tmp_path
     assert_like_the_reference(tmp_path / "run", tmp_path / "whole")
 
 
+def test_verify_takes_no_earlier_evaluation_for_one_that_a_changed_job_has_lost(tmp_path: Path) -> None:
+    train(tmp_path, JOB, steps=12)
+    earlier = set((tmp_path / "run/history").iterdir())
+    train(tmp_path, evaluating_more(JOB), "--from-save", 4, steps=12)
+    assert verify(str(tmp_path / "run"), None).ok
+    for log in set((tmp_path / "run/history").iterdir()) - earlier:
+        lines = log.read_text().splitlines(keepends=True)
+        lost = [line for line in lines if line.startswith('{"event":"evaluated"') and '"step":12,' in line]
+        log.write_text("".join(line for line in lines if line not in lost))
+    assert "lacks the evaluation of step 12" in str(verify(str(tmp_path / "run"), None))
+
+
 @pytest.mark.parametrize(
     "old, new, cause",
     [

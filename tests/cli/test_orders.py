@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from tests.support.fault_trial import JOB, Trial, boss, dp_groups, pids, reference, settled
-from tests.support.harness import Command, bits_of, sets, unbroken
+from tests.support.harness import ROOT, Command, bits_of, sets, unbroken
 from tests.support.servers import EtcdCluster, S3Server, eventually
 from unbroken.checkpoint import ledger
 from unbroken.checkpoint.ledger import changes as c
@@ -174,3 +174,30 @@ def test_a_stop_beside_a_frozen_host_is_recorded_as_a_stop(tmp_path: Path) -> No
         frozen.kill()
     status = read_written_status(open_store(str(trial.directory)))
     assert status and status.state == "stopped"
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/stop-misses-a-starting-host.md")
+def test_a_stop_also_ends_a_host_that_is_still_starting(tmp_path: Path) -> None:
+    hold, held = tmp_path / "hold", tmp_path / "held"
+    (job := tmp_path / "job.py").write_text(
+        "import os, time\nfrom tests.jobs.modules import job as whole\n"
+        "def job():\n"
+        "    while os.path.exists(hold := os.environ['HOLD']):\n"
+        "        open(hold[:-4] + 'held', 'w').close(), time.sleep(0.1)\n"
+        "    return whole('looped', steps=10**5)\n"
+    )
+    with EtcdCluster(tmp_path / "etcd", size=1) as etcd:
+        line = "join", job, "--dir", tmp_path / "run", "--etcd", etcd.endpoints, "--json", *RARELY
+        env = TOKEN | {"PYTHONPATH": str(ROOT)}
+        with Command(*line, env=env | {"HOLD": str(tmp_path / "never")}) as first:
+            first.wait_for("step")
+            hold.touch()
+            with Command(*line, env=env | {"HOLD": str(hold)}) as second:
+                eventually(held.exists, "the second host's load of the job")
+                unbroken("stop", tmp_path / "run", env=TOKEN)
+                first.wait(STOPPED)
+                hold.unlink()
+                eventually(lambda: second.all("step") or second.process.poll() is not None, "a step or an exit")
+                if second.all("step"):
+                    pytest.fail("the second host has resumed the run")
+                second.wait(STOPPED)

@@ -1,6 +1,7 @@
 """When a client logs in again. A stand-in answers, since a real etcd shows these cases only now and then."""
 
 import threading
+from contextlib import suppress
 
 import pytest
 
@@ -64,3 +65,20 @@ def test_a_slow_login_is_not_repeated_and_serves_a_candidate_too(server: Server)
     assert agent.get("key") is None
     candidate.logins = agent.logins
     assert candidate.get("key") is None and server.logins == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/logins-swamp-a-busy-etcd.md")
+def test_a_login_gets_through_if_etcd_needs_half_a_minute_for_it(
+    server: Server, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def answer(_: Member, path: str, body: bytes, timeout: float, token: str = "") -> bytes:
+        if path == "auth/authenticate" and timeout < 30:
+            raise TimeoutError
+        return server.answer(path, body, timeout, token)
+
+    monkeypatch.setattr(Member, "_post", answer)
+    etcd = client()
+    for _ in range(5):
+        with suppress(EtcdAway):
+            etcd.get("key")
+    assert server.logins == 1

@@ -31,3 +31,13 @@ def test_a_deposed_coordinator_cannot_make_a_death_count_twice(readmitted_in: in
     table.first_incarnation = readmitted_in * INCARNATIONS_PER_TERM
     table.admit("dead-0-0", 5.0)
     assert is_repeated(table.evict("dead-0-0", "silent", 9.0, 9.0, first_generation(13, 7)), seen) == repeated
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/woken-coordinator-repeats-an-eviction.md")
+def test_nor_can_it_if_a_watcher_reported_the_death_before_the_next_election() -> None:
+    table, seen = SightingTable(5.0), {}
+    table.first_incarnation = 10 * INCARNATIONS_PER_TERM
+    table.admit("dead-0-0", 0.0)
+    is_repeated(table.evict("dead-0-0", "silent", 4.0, 4.0), seen)
+    table.admit("dead-0-0", 5.0)
+    assert is_repeated(table.evict("dead-0-0", "silent", 9.0, 9.0, first_generation(11, 7)), seen)

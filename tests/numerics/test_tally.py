@@ -77,3 +77,8 @@ def test_nor_is_the_result_of_other_votes_than_the_workers_sent() -> None:
 def test_a_tally_does_not_grow_with_the_workers() -> None:
     votes = draw_votes(0, replicas=500)
     assert len(msgspec.msgpack.encode(decide(votes, votes)[0])) < 150
+
+
+def test_a_tally_with_an_infinite_limit_still_proves_after_a_stop_has_stored_it() -> None:
+    found, result = decide(votes := draw_votes(1), votes, math.inf)
+    assert proves(msgspec.json.decode(msgspec.json.encode(found), type=Tally), result)

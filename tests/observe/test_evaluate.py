@@ -88,3 +88,28 @@ def test_no_older_checkpoint_is_evaluated_in_silence_if_the_ledger_is_behind(tmp
     for lost in (*(entry for entry in entries if entry >= newest), tmp_path / "ledger/snapshot.json"):
         lost.unlink(missing_ok=True)
     assert "ledger is behind" in unbroken("evaluate", JOB, tmp_path, status=1).errors
+
+
+CAPPED = """
+import torch
+from torch import nn
+from unbroken import Job
+
+def job(cap=1000.0, held_out=4):
+    rows = [(x, x) for x in torch.randn(16, 4)]
+    return Job(
+        layers=[lambda: nn.Sequential(nn.Linear(4, 4), nn.Hardtanh(-cap, cap))],
+        dataset=rows[8:], eval_dataset=rows[:held_out], eval_every=2,
+        loss=lambda output, target: ((output - target).square().sum(), len(target)),
+        optimizer=lambda named: torch.optim.SGD([p for _, p in named], lr=0.1),
+        global_batch=4, micro_batch=2, steps=2,
+    )
+"""
+
+
+def test_a_forgotten_setting_is_refused_although_the_first_pass_does_not_show_it(tmp_path: Path) -> None:
+    (job := tmp_path / "job.py").write_text(CAPPED)
+    unbroken("reference", job, "--dir", run := tmp_path / "run", *sets(cap=500.0))
+    assert "--set cap is 500.0 in the run" in unbroken("evaluate", job, run, status=2).errors
+    other_set = unbroken("evaluate", job, run, "--json", *sets(cap=500.0, held_out=6))
+    assert [event["count"] for event in other_set.all("evaluated")] == [6]

@@ -24,6 +24,7 @@ from unbroken.numerics.update import building
 from unbroken.preflight.checks.each_step import check_pass
 from unbroken.preflight.checks.hooks import check_hooks
 from unbroken.preflight.spot_checks.side_effects import SharedState
+from unbroken.worker import snapshots
 
 X, Y = torch.randn(2, 16, 4, generator=torch.Generator().manual_seed(0))
 linear = functools.partial(nn.Linear, 4, 4)
@@ -192,6 +193,13 @@ def test_a_pass_with_its_own_derivative_is_tried_only_once() -> None:
     model.check_pass = check_pass
     assert len(list(train(model, 0))) == 4
     assert collections.Counter(calls) == {1: 4, 2: 2, 3: 2, 4: 2}
+
+    (kind,) = model.layer_states["1"].cleared_passes
+    for doubtful in (set(), {kind}):  # A newcomer need not try it again, unless it has its own doubts.
+        build_whole(newcomer := empty_model(job_with()))
+        newcomer.layer_states["1"].doubtful_passes = doubtful
+        snapshots.load(newcomer.layer_states["1"], list(snapshots.cut(model.layer_states["1"])).__getitem__)
+        assert newcomer.layer_states["1"].cleared_passes == {kind} - doubtful
 
 
 def test_hooks_that_scale_or_only_look_are_accepted_and_see_real_gradients(tmp_path: Path) -> None:

@@ -48,7 +48,10 @@ class FaultSchedule:
 
     def explains(self, doubt: events.Failed) -> bool:
         """Whether the steps are in doubt because a host that really computes wrongly had computed them alone."""
-        return False
+        bad = self._run.bad_host
+        if bad.defect not in ("miscomputes", "missums") or f": {bad.name} computed steps" not in doubt.message:
+            return False
+        return self._run.checks.was_alone(bad.name, doubt.in_doubt[0])
 
     def may_blame_the_job(self) -> bool:
         return False

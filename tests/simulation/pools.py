@@ -13,6 +13,7 @@ from unbroken import events
 from unbroken.comm import messages as m
 from unbroken.comm.settings import Cadence
 from unbroken.coordinator.effects import Effect, Emit, Send
+from unbroken.coordinator.liveness import Liveness, Reason
 from unbroken.plan.layout import LayoutConfig
 
 if TYPE_CHECKING:
@@ -86,8 +87,10 @@ class PoolChecks(Checks):
         memories = [self._memory_of(worker) for worker in membership.live.keys() - membership.leaving]
         if some_pipeline_fits(profile, config, memories):
             raise Violation("pause", f"the run paused, although workers with {memories} bytes can hold a pipeline")
-        if len(memories) < pause.have:  # The report that led to the pause has also said that its worker leaves.
-            memories = [self._memory_of(worker) for worker in membership.live]
+        if len(memories) < pause.have:  # The input that led to the pause has then made a worker leave, or evicted it.
+            unreported = membership.liveness.workers(Liveness.EVICTED) - self.promise.terms[leader].reported_at.keys()
+            closed = [worker for worker in unreported if membership.evicted_for(worker, Reason.CLOSED)]
+            memories = [self._memory_of(worker) for worker in (*membership.live, *closed)]
         if not some_pipeline_fits(profile, config, [*memories, *[pause.memory] * (pause.need - pause.have)]):
             raise Violation("pause", f"the workers that {pause} asks for would not complete a pipeline")
 

@@ -15,6 +15,7 @@ from unbroken import events
 from unbroken.checkpoint import ledger
 from unbroken.comm import messages as m
 from unbroken.comm.settings import Cadence
+from unbroken.coordinator.blame import Blame
 from unbroken.coordinator.ties import Ties
 from unbroken.plan.layout import LayoutConfig
 
@@ -179,3 +180,28 @@ def test_a_sound_host_ends_a_pause_after_thirty_ties(monkeypatch: pytest.MonkeyP
     monkeypatch.setattr("unbroken.coordinator.ties._Dispute.outvoted", lambda *_: set())
     result = simulate(47000000199)
     assert not result.check and result.paths["a pause needed another host"] == 1
+
+
+def test_a_verdict_on_a_sum_proves_neither_side_of_a_tied_update_wrong() -> None:
+    """Seed 47000001853. The sound side was barred, and the steps that it had computed alone were put in doubt."""
+    blame = Blame(DEADLINE, lambda: 0.0)
+    for generation in (1, 2):
+        for worker, of in (("a-0-0", "update"), ("b-0-0", "update"), ("c-0-0", "sum")):
+            blame.note(m.Fault(worker, "wrong", 6, generation, claim=m.DisputedResult(5, of, "0", worker)))
+    blame.confirm(m.DisputedResult(5, "sum", "0", "that of the others"))
+    assert [bar.scope for bar in blame.offenders()] == [(m.SLOT, "c-0")]
+
+
+@jitters
+def test_the_loss_of_the_coordinator_s_side_of_a_tie_does_not_blame_the_job(seed: int) -> None:
+    """Seed 47000000370. The successor finds only a doubted worker, whose state nothing confirms."""
+    script = Script(scenario((1, 1), _SHAPE, LayoutConfig(1, 1), cadence=Cadence(50), steps=8), seed)
+    script.until_event(events.Stepped, step=2)
+    script.declare("missum", "kill_host")
+    script.run.faults.mistake = lambda worker, of, _: worker.host == "h1" and of == "sum"
+    script.until_event(events.Paused)
+    script.run.hosts[0].kill()
+    script.until_event(events.Paused)
+    for _ in range(2):
+        script.run.add_host(1)
+    script.finish()

@@ -71,6 +71,26 @@ def test_a_third_worker_breaks_a_tie_although_it_cannot_hold_the_pipeline_alone(
 
 
 @pytest.mark.parametrize("side", [0, 1])
+@pytest.mark.parametrize(("hosts", "stages"), [((1, 1), 1), ((2, 2), 1), ((2, 2), 2), ((1, 1, 1, 1), 2)], ids=str)
+def test_a_tie_calls_in_a_spare(
+    hosts: tuple[int, ...], stages: int, side: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    script = training(0, (0, *hosts), stages)
+    monkeypatch.setattr(planner, "_TOLERATED_SHARE", -0.9)  # Every newcomer would now make the run too slow.
+    monkeypatch.setattr(planner, "_THIRD_HOLDER_SECONDS", -60)
+    monkeypatch.setattr(planner, "_layers_in_pairs", lambda layout: -layout.world_size)  # So that applies to each.
+    script.declare("join")
+    script.run.add_host(1)
+    script.until_event(events.Stepped, step=script.events(events.Stepped)[-1].step + 6)
+    assert len(script.leader.machine.membership.live) == sum(hosts) + 1 and len(placed(script)) == len(hosts)
+    bad = sorted({worker.host for worker in script.dp_groups()[0]})[side]
+    make_the_same_mistake(bad, monkeypatch)
+    script.declare("miscompute")
+    script.finish()
+    assert script.events(events.Evicted) and not script.events(events.Paused)
+
+
+@pytest.mark.parametrize("side", [0, 1])
 @pytest.mark.parametrize("first_wrong", [0, 9])
 def test_so_it_does_long_after_a_checkpoint(side: int, first_wrong: int, monkeypatch: pytest.MonkeyPatch) -> None:
     script = long_after_a_checkpoint((0, 1, 1, 1), LayoutConfig(2, 2))

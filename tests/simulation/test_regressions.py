@@ -31,7 +31,10 @@ from unbroken.coordinator.membership import Membership
 from unbroken.coordinator.recovery import Recovery
 from unbroken.coordinator.rendezvous import Rendezvous
 from unbroken.coordinator.sightings import SightingTable
+from unbroken.plan.candidate import CandidateGroup, CandidateLayout, WorkerSpec
 from unbroken.plan.layout import LayoutConfig, balance_quotas
+from unbroken.plan.placement import Placement
+from unbroken.plan.planner import Planner
 
 _SHAPE, _ONE_STAGE, _TWO_STAGES = Shape(4, False, 6), LayoutConfig(1, 1), LayoutConfig(2, 2)
 
@@ -336,3 +339,66 @@ def test_a_seed_with_wrong_hosts_finishes_with_the_right_bits(seed: int) -> None
 def test_a_seed_with_wrong_hosts_and_witnesses_finishes(seed: int) -> None:
     """Three machines, of which the third cannot hold the whole pipeline. The other two kept repeating their tie."""
     assert not (result := simulate(seed)).check, str(result)
+
+
+@pytest.mark.parametrize("silent", [1, 2])
+def test_a_cut_goes_against_the_end_that_has_lately_been_silent(silent: int) -> None:
+    """Seed 6500000213. A host that had needed a detour to the coordinator was cut off from a worker beside it."""
+    script = Script(scenario((0, 1, 1), _SHAPE, _ONE_STAGE, steps=100), 0)
+    script.until_event(events.Stepped, step=2)
+    script.declare("cut_coordinator", "cut_pair")
+    heal = script.cut(["h0"], [f"h{silent}"])
+    script.wait(0.4 * DEADLINE)
+    heal()
+    script.wait(2 * DEADLINE)
+    script.cut(["h1"], ["h2"])
+    script.until(script.evicted)
+    assert script.evicted() == {f"h{silent}-0-0"}
+
+
+@pytest.mark.parametrize("seed", JITTERS)
+def test_a_barred_worker_that_dies_later_gets_another_event(seed: int) -> None:
+    """Seed 43000000578. The layout that followed its first event came before its next report."""
+    script = Script(scenario((1, 1), _SHAPE, _ONE_STAGE, steps=100), seed)
+    script.until_event(events.Stepped, step=2)
+    script.declare("lose_mount", "kill_worker", "hiccup")
+    script.run.errors.bad_host = "h1"
+    script.until_event(events.Evicted)
+    (worker,) = script.run.hosts[1].workers
+    worker.freeze()
+    script.until_event(events.LaidOut)
+    worker.thaw()
+    script.wait(0.2 * DEADLINE)
+    worker.kill()
+    script.until(lambda: len(script.events(events.Evicted)) == 2, within=DEADLINE)
+
+
+def test_a_newcomer_joins_the_stage_that_has_a_micro_batch_for_it() -> None:
+    """Seed 6000000055. The busier stage had a worker for each already, so the newcomer only slowed it."""
+    profile = Shape(4, False, 3).profile(1)
+    workers = [WorkerSpec(f"h{number}-0-0", 1 << 30) for number in range(6)]
+    planner = Planner(profile, _TWO_STAGES)
+    placement, ids = Placement(profile, 2, 2), tuple(worker.id for worker in workers)
+    groups = [CandidateGroup(workers[:2], 3), CandidateGroup(workers[2:5], 3)]
+    previous = planner._to_plan(CandidateLayout((0, 1, 4), groups)).layout
+    assert ids[5] in [worker.id for worker in placement.adapt(previous, workers).dp_groups[0].workers]
+
+
+def test_newcomers_that_help_only_in_a_deeper_pipeline_get_places() -> None:
+    """Seed 40000000127."""
+    shape, config = Shape(6, False, 3, 0.008), LayoutConfig(2, None, "auto")
+    script = Script(scenario((1,) * 6, shape, config, steps=100, memory=96 << 20), 0)
+    script.until_event(events.Stepped, step=3)
+    for _ in range(2):
+        script.run.add_host(1)
+    script.until(lambda: sum(map(len, script.dp_groups())) == 8)
+
+
+def test_a_useless_new_machine_does_not_keep_a_present_machine_s_worker_out(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Seed 30000001850, whose steps are so short that only without the allowance a new machine is turned away."""
+    monkeypatch.setattr("unbroken.plan.planner._THIRD_HOLDER_SECONDS", 0)
+    planner = Planner(Shape(4, True, 3).profile(1), LayoutConfig(2, 2, "1f1b"))
+    names = [f"h{number // 2}-{number % 2}-0" for number in range(7)] + [f"h{number}-0-0" for number in range(4, 12)]
+    workers = [WorkerSpec(name, 1 << 30, host=m.host_of(name), host_name=m.machine_of(name)) for name in names]
+    previous = planner.plan(workers[1:7]).layout
+    assert set(planner.plan(workers, previous).layout.workers) == set(names[:7])

@@ -1,5 +1,7 @@
 """One host of a stage's two machines is lost at each moment of a step. checks/losses.py forbids a restore."""
 
+from collections.abc import Collection
+
 import pytest
 
 from tests.simulation.arithmetic import Shape
@@ -8,6 +10,7 @@ from tests.simulation.script import JITTERS, Script, scenario
 from tests.simulation.world import DEADLINE, Violation
 from unbroken import events
 from unbroken.checkpoint import catalog
+from unbroken.checkpoint.manifest import folder
 from unbroken.comm import messages as m
 from unbroken.comm.settings import Cadence
 from unbroken.coordinator.disputes import Referee
@@ -92,13 +95,14 @@ def test_a_copy_with_a_flipped_bit_is_not_trained_on(seed: int) -> None:
     [((1, 1, 1), 1, False), ((6,), 2, False), ((2, 2), 1, True), ((5,), 2, True)],
     ids=str,
 )
-def test_each_layer_state_is_copied_only_once_unless_a_stage_has_two_parties(
+def test_each_layer_state_is_copied_only_twice_unless_a_stage_has_two_parties(
     hosts: tuple[int, ...], stages: int, copies: bool
 ) -> None:
     script = _deciding_step_5(hosts, stages, 0)
     held = [worker.trainer.earlier_state.copy for worker in script.run.workers.values()]
-    assert {copy.places.keys() == copy.state.digests.keys() for copy in held} == {copies}
-    assert copies or sorted(name for copy in held for name in copy.places) == sorted(script.run.profile.layer_states())
+    assert all(copy.places.keys() == copy.state.digests.keys() for copy in held) == copies
+    twice = sorted(2 * [*script.run.profile.layer_states()])
+    assert copies or sorted(name for copy in held for name in copy.places) == twice
 
 
 @pytest.mark.parametrize("reason", ["the job's code", "a slow update", "no warning sign"])
@@ -145,7 +149,6 @@ def test_the_shares_make_up_the_step_before_an_update_that_stalls_on_most_holder
     assert catalog.saved_steps(script.run.storage.files) == [4]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/lost-share-in-a-stalled-update.md")
 def test_a_stop_in_a_stalled_update_saves_although_one_holder_is_lost() -> None:
     script = _deciding_step_5((0, 1, 1, 1, 1), 1, 0)
     script.declare("leave")
@@ -158,6 +161,45 @@ def test_a_stop_in_a_stalled_update_saves_although_one_holder_is_lost() -> None:
         worker.leave()
     script.wait(2 * DEADLINE)
     assert catalog.saved_steps(script.run.storage.files) == [4]
+
+
+def _stalled_in_update_5(hosts: tuple[int, ...], stages: int) -> Script:
+    script = _deciding_step_5((0, *hosts), stages, 0)
+    script.declare("leave")
+    for worker in (workers := script.run.workers.values()):
+        worker.trainer.after_update = lambda: script.run.world.sleep(3600)
+    script.until(lambda: all(worker._access.is_updating for worker in workers))
+    return script
+
+
+def _saved_by_a_stop(script: Script, lost: Collection[int], how: str = "kill") -> list[int]:
+    for index, host in enumerate(script.run.hosts):
+        if index in lost:
+            _lose(script, index, how)
+        else:
+            for worker in host.workers:
+                worker.leave()
+    script.wait(2 * DEADLINE)
+    return catalog.saved_steps(script.run.storage.files)
+
+
+@pytest.mark.parametrize("how", ["kill", "freeze"])
+@pytest.mark.parametrize(("hosts", "stages"), [((1, 1, 1), 1), ((3, 2, 1), 1), ((1,) * 6, 2)], ids=str)
+def test_the_shares_outlast_the_loss_of_any_one_machine(hosts: tuple[int, ...], stages: int, how: str) -> None:
+    for victim in range(1, len(hosts) + 1):
+        assert _saved_by_a_stop(_stalled_in_update_5(hosts, stages), [victim], how) == [4]
+
+
+def test_a_stop_writes_only_one_of_a_layer_state_s_two_copies() -> None:
+    script = _stalled_in_update_5((1, 1, 1), 1)
+    assert _saved_by_a_stop(script, lost=()) == [4]
+    shards = [path for path in script.run.storage.files.list(folder(4)) if path.endswith(".safetensors")]
+    assert len(shards) == len(script.run.profile.layer_states())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/two-lost-shares-in-a-stalled-update.md")
+def test_a_stop_in_a_stalled_update_saves_although_two_holders_are_lost() -> None:
+    assert _saved_by_a_stop(_stalled_in_update_5((1, 1, 1), 1), [1, 2]) == [4]
 
 
 @pytest.mark.parametrize("seed", JITTERS)
@@ -183,6 +225,21 @@ def test_workers_with_no_room_for_the_totals_repair_a_step_until_their_all_reduc
         script.finish()
         repairs += bool(script.world.paths["repair with no room for the totals"])
     assert repairs >= 3
+
+
+def test_a_newcomer_with_no_room_to_spare_keeps_the_buckets_that_it_has_made_in_advance() -> None:
+    shape = Shape(4, True, 12)
+    memory = int(costs_of(shape).worker_memory([(0, 2, 4)])) + (1 << 19)
+    script = Script(scenario((0, *[1] * 5), shape, LayoutConfig(2, 2, "1f1b"), steps=20, memory=memory), 0)
+    script.until_event(events.Stepped, step=4)
+    script.declare("join")
+    script.run.add_host(1)
+    script.until(lambda: script.run.hosts[-1].workers and script.run.hosts[-1].workers[0].trainer.replica._buckets)
+    trainer = script.run.hosts[-1].workers[0].trainer
+    assert trainer.stage is None
+    in_advance = [held.bucket for held in trainer.replica._buckets]
+    script.until(lambda: trainer.stage)
+    assert trainer.stage._buckets == in_advance
 
 
 def test_the_checks_notice_a_repair_from_overwritten_sums(monkeypatch: pytest.MonkeyPatch) -> None:

@@ -152,7 +152,7 @@ def test_a_snapshot_is_loaded_into_the_tensors_that_the_layer_has(own_steps: int
     places = set(receiver.model.layer_states["1"].hashes)
     receiver.state_hashes = StateHashes()
     for name, layer_state in sender.model.layer_states.items():
-        snapshots.load(receiver.model.layer_states[name], list(snapshots.cut(layer_state.state())).__getitem__)
+        snapshots.load(receiver.model.layer_states[name], list(snapshots.cut(layer_state)).__getitem__)
         receiver.accept(name, sender.state_hashes)
     assert places <= set(receiver.model.layer_states["1"].hashes)
     for replica in (sender, receiver):

@@ -12,7 +12,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from harness.machine import UNBROKEN, commit, log_file, started
-from harness.settings import ROOT, Setting
+from harness.settings import DEADLINE, ROOT, Setting
 from harness.timing import RunLog, Slowdown, Timing, run_trainer, timing
 from harness.trees import source_tree
 from peers.commands import ENVIRONMENT, Peer, commands, peer_config
@@ -70,10 +70,10 @@ def _is_variable(word: str) -> bool:
     return "=" in word and word[0].isupper()
 
 
-def chosen_contenders(flags: Namespace, schedule: str) -> list[Contender]:
-    """The contenders that local.py's flags name. `schedule` is for the pipelined peers."""
+def chosen_contenders(flags: Namespace, schedule: str, timeout: float = DEADLINE) -> list[Contender]:
+    """The contenders that local.py's flags name. `schedule` and `timeout` are as in `Peer`."""
     variants = [] if flags.no_unbroken else flags.unbroken or [Variant("unbroken")]
-    return [*variants, *(Peer(name, schedule) for name in flags.peers)]
+    return [*variants, *(Peer(name, schedule, timeout) for name in flags.peers)]
 
 
 def describe(contender: Contender) -> str:

@@ -129,7 +129,7 @@ def compare(flags: Namespace, scratch: Path) -> dict[str, Any]:
     """For each seed, measures the ideal and then runs every contender through that seed's storm."""
     setting, cores = chosen_setting(flags).with_arguments(f"steps={flags.steps}"), chosen_cores(flags)
     os.sched_setaffinity(0, cores)
-    contenders = chosen_contenders(flags, flags.schedule)
+    contenders = chosen_contenders(flags, flags.schedule, flags.peer_timeout)
     layers = time_layers(setting, cores[0]) if flags.peers else []
     runs, ideals, failures = {each.name: {"as": describe(each)} for each in contenders}, [], 0
     size = flags.ideal_micro_batch

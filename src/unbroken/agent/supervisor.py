@@ -97,6 +97,7 @@ class Supervisor:
     def __post_init__(self) -> None:
         self._deadline = self.candidacy.settings.deadline
         self._clock = Metronome(self._deadline)
+        self.client.connections.watcher.read_clock = time.monotonic
         self._ended: events.Finished | events.Failed | None = None
         self._error: UnbrokenError | None = None
         """Why this host stops of its own accord."""

@@ -128,6 +128,14 @@ class LayoutChange(msgspec.Struct, frozen=True):
     """The fraction of a step that the change was predicted to save."""
 
 
+class MeasuredCosts(msgspec.Struct, frozen=True, array_like=True):
+    """What the steps have shown about the job and the network: see coordinator/balancer/calibration.py."""
+
+    layer_seconds: tuple[float, ...]
+    link: float
+    """Bytes a second."""
+
+
 class Decision(msgspec.Struct, frozen=True, omit_defaults=True):
     """The commit of a step. Every worker that voted on the command `voted_seq` applies its gradients."""
 
@@ -149,7 +157,8 @@ class Decision(msgspec.Struct, frozen=True, omit_defaults=True):
     keeps_earlier: bool = False
     """Whether all workers copy their state before this update. One stage's copies alone would be no whole step."""
     on_trial: LayoutChange | None = None
-    """For the next coordinator."""
+    costs: MeasuredCosts | None = None
+    """This and `on_trial` are for the next coordinator."""
 
     def event(self, digests: dict[str, Digests], time: float) -> Stepped:
         """The step's event, without its examples. `digests` are of the whole state after the update."""
@@ -427,6 +436,8 @@ class Work(_Message, frozen=True, omit_defaults=True):
     """With `rescale`: only the all-reduce is repeated, since all votes had spare sums."""
     quotas: Quotas = ()
     """If set, these replace the layout's numbers of micro-batches per worker, from this step on."""
+    speeds: tuple[int, ...] = ()
+    """Of the layout's workers, in percent of the median. Each worker keeps its own for the next coordinator."""
     evaluate: bool = False
     """Evaluate the state on the held-out set. Without `compute`, the vote has only that result."""
     disputed: Disputed | None = None
@@ -653,6 +664,8 @@ class Inventory(_Message, frozen=True, omit_defaults=True):
     """`Assign.absent` of that `layout`."""
     can_undo: bool = False
     """Whether it has a copy of its state from before the last update."""
+    speed: int = 0
+    """Its last entry in an earlier coordinator's `Work.speeds`, or 0."""
 
 
 Link = tuple[int, int]

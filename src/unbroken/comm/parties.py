@@ -6,6 +6,7 @@ its hosts the parties, and only among those of one host, the workers themselves.
 
 from collections import Counter
 from collections.abc import Callable, Collection, Mapping
+from itertools import chain, zip_longest
 from typing import TypeVar
 
 from unbroken.comm.messages import host_of, machine_of, slot_of
@@ -22,6 +23,14 @@ def party_among(workers: Collection[str]) -> Party:
 def count_parties(workers: Collection[str], among: Collection[str] = ()) -> int:
     """How many parties the `workers` are, when they are compared with each other and with those `among`."""
     return len(set(map(party_among([*workers, *among]), workers)))
+
+
+def parties_alternating(workers: Collection[str]) -> list[str]:
+    """The first worker of each party, then the second of each, and so on."""
+    party, by_party = party_among(workers), dict[str, list[str]]()
+    for worker in workers:
+        by_party.setdefault(party(worker), []).append(worker)
+    return [worker for worker in chain(*zip_longest(*by_party.values())) if worker]
 
 
 def majority(votes: Mapping[str, T]) -> T | None:

@@ -128,6 +128,11 @@ def _key(fault: Fault) -> tuple[object, ...]:
     return m.slot_of(fault.worker) or fault.claim, fault.kind, fault.call if fault.kind == "cut" else fault.generation
 
 
+def _subject(claim: m.DisputedResult) -> tuple[int, str, str]:
+    """What a claim is about. A verdict on another result of the same step says nothing about it."""
+    return claim.step, claim.of, claim.name
+
+
 def _is_outdated(known: Fault, copy: Fault) -> bool:
     """The history knows less about who ran beside a worker than the workers' copies do."""
     return (known.status, len(known.beside)) < (copy.status, len(copy.beside))
@@ -360,8 +365,8 @@ class Blame:
 
     def offenders(self) -> list[m.Bar]:
         """The bars for wrong results. A worker that was proved wrong twice has one at once, if of no length."""
-        judged = {claim.step for fault, claim in self.claims().items() if fault.status == m.CLEARED}
-        lost = (f for f in self.faults if f.claim and (f.status == m.CLOSED or f.claim.step in judged))
+        judged = {_subject(claim) for fault, claim in self.claims().items() if fault.status == m.CLEARED}
+        lost = (f for f in self.faults if f.claim and (f.status == m.CLOSED or _subject(f.claim) in judged))
         wrong = by_scope(lost)
         found = {
             scope: m.Bar(scope, "wrong", faults[-1].step - 1, faults[-1].time, 0.0, self._beside(scope))

@@ -170,6 +170,7 @@ class CommitProtocol:
             learners=self.catch_up.to_update() if decision else (),
             compute=compute,
             quotas=self.balancer.rebalance_quotas() if decision and compute else (),
+            speeds=self.balancer.percent_speeds() if decision else (),
             evaluate=phase is Phase.EVALUATING or (compute and self.evaluations.is_due(step)),
             disputed=self.counter.input_disputes.of(step + 1),
             blame=self.recovery.blame.news(self.out.wall),
@@ -298,6 +299,7 @@ class CommitProtocol:
             tally=self.counter.tally(votes),
             keeps_earlier=any(vote.needs_earlier for vote in votes.values()) or self._relies_on_one_rack(),
             on_trial=self.balancer.on_trial,
+            costs=self.balancer.measured_costs,
         )
 
     def _relies_on_one_rack(self) -> bool:

@@ -290,9 +290,9 @@ class Coordinator:
 
         @cache
         def rank(worker: str) -> list[int]:
-            """Either end of a cut may be at fault. It is likelier the one that has had cuts with others before."""
+            """Either end of a cut may be at fault. It is likelier one that has had other cuts, or gone silent."""
             replicas = next((len(group) for group in groups if worker in group), len(placed))
-            return [*cuts()(worker), replicas]
+            return [*cuts()(worker), membership.was_lately_silent(worker), replicas]
 
         if cut_off := membership.cut_off(placed, rank, linked, groups):
             self.recovery.note_cuts(membership.cuts, self.command.seq.generation)
@@ -511,6 +511,8 @@ class Coordinator:
         membership.have_left(inventory.departed)
         self.recovery.corrupt.discard(report.peer.id)
         self.open_checks.add(inventory.open_checks)
+        if inventory.speed:
+            self.balancer.first_speeds.inherited[report.peer.id] = inventory.speed / 100
         for record in inventory.blame if not self.commit.laid_out else ():
             self.recovery.blame.inherit(record, self.out.wall)
         # A worker that was away knows only an old layout, and may well be the first to report.

@@ -46,7 +46,8 @@ class Dispatcher:
         self._serials: dict[str, int] = {}
         self._last_sent: dict[RoutingId, tuple[m.ToWorker, float]] = {}
         self._heard_at: dict[RoutingId, float] = {}
-        self._pinged_at = 0.0
+        self._pinged_at = self._ticked_at = 0.0
+        self.read_clock: Callable[[], float] = lambda: self._ticked_at
         self._backlog = Backlog(deadline)
         self.take_reply: Callable[[m.StoreReply], None] = lambda _: None
         self.take_proof_request: Callable[[m.ProofRequest, Callable[[m.Proof], None]], None] = lambda *_: None
@@ -54,6 +55,7 @@ class Dispatcher:
     def tick(self, now: float, wall_clock: Callable[[], float], busy: float) -> None:
         """`Coordinator.tick`, but a report that has waited for a busy coordinator does not count as missing."""
         coordinator, deadline = self._coordinator, self._coordinator.config.deadline
+        self._ticked_at = now
         frozen = coordinator.advance_clock(now, wall_clock(), busy)
         if busy > _LONG_TURN * deadline:
             self.take_messages(now)
@@ -72,6 +74,7 @@ class Dispatcher:
     def take_messages(self, now: float, most: int = _MESSAGES_PER_TURN) -> int:
         """Handles up to `most` waiting messages, and returns their number."""
         messages, ping = list(self._connections.receive(most)), self._ping()
+        since_tick = self.read_clock() - self._ticked_at
         for route, message in messages:
             match message:
                 case m.Report():
@@ -82,7 +85,8 @@ class Dispatcher:
                         self._take_report(worker_route, report, now)
                     self._connections.answer(route, message, ping)
                 case m.HostHeartbeat():
-                    self._take_heartbeat(route, message)
+                    # The answer has the time of the last tick, which may precede this heartbeat: see sightings.py.
+                    self._take_heartbeat(route, replace(message, sent=message.sent - since_tick))
                 case m.StoreReply():
                     self.take_reply(message)
                 case m.ProofRequest():
@@ -214,6 +218,7 @@ class Dispatcher:
         else:
             present = tuple(filter(None, (coordinator.commit.paused or coordinator.commit.laid_out, coordinator.ended)))
             coordinator.watchers.takes_turns = self.relays.table.turns > 1
+            coordinator.mandate.has_relays = bool(self.relays.table.relays)
             coordinator.hear_host(heartbeat)
             self.subscribers.time, watch = self._membership.elapsed, coordinator.watchers.answer(heartbeat)
             self.subscribers.hear(route, heartbeat, self._membership.now, present, watch, coordinator.rank)

@@ -1,6 +1,6 @@
 """The liveness states of a worker, the transitions between them, and the reasons for an eviction."""
 
-from collections.abc import Callable, KeysView, Sequence
+from collections.abc import Callable, Iterable, KeysView, Sequence
 from enum import Enum, auto
 from typing import NamedTuple
 
@@ -105,6 +105,8 @@ class EvictionLog:
 
     def __init__(self, emit: Callable[[str, str], None]) -> None:
         self.announced: set[str] = set()
+        self._carried: set[str] = set()
+        """Those of them whose event came before the last layout, and that have not been heard since that event."""
         self.missing: dict[str, str] = {}
         """For `unbroken status`: evicted workers that have neither returned nor been replaced, with the reasons."""
         self.withheld: dict[str, Eviction] = {}
@@ -123,17 +125,27 @@ class EvictionLog:
 
     def note_reported(self, worker: str, reason: str) -> None:
         self.announced.add(worker)
+        self._carried.discard(worker)
         self.missing[worker] = reason
         self.withheld.pop(worker, None)
+
+    def note_return(self, worker: str) -> None:
+        if worker in self._carried:
+            self._carried.remove(worker)
+            self.announced.discard(worker)
 
     def release(self, is_returning: Callable[[str], bool]) -> None:
         """Announces the withheld evictions that may now be reported."""
         for worker in [worker for worker in self.withheld if not is_returning(worker)]:
             self.announce(worker, self.withheld.pop(worker))
 
-    def laid_out(self, workers: Sequence[str], previous: Sequence[str]) -> None:
-        """A new layout is in force. Each new worker in it replaces one missing worker of the same machine."""
-        self.announced.clear()
+    def laid_out(self, workers: Sequence[str], previous: Sequence[str], unheard: Iterable[str] = ()) -> None:
+        """A new layout is in force. Each new worker in it replaces one missing worker of the same machine.
+
+        The `unheard` have had their events, and get no others until they return.
+        """
+        self._carried = set(unheard)
+        self.announced = set(self._carried)
         new = set(workers) - set(previous) - self.missing.keys()
         gone = [worker for worker in self.missing if worker not in workers][-_MAX_MISSING:]
         self.missing = {worker: self.missing[worker] for worker in gone}

@@ -29,6 +29,8 @@ _SETTLING = 3
 """Doubt timeouts within which hosts that cannot reach the coordinator find its claim in etcd, and doubt it."""
 _RIVAL, _MIN_RIVAL_SECONDS = 0.8, 4.0
 """So long after a cut, a coordinator that the other side has elected has written its status to the store."""
+_STRANDED = 0.55
+"""A host whose relays have failed looks for the coordinator in etcd only after so long."""
 _ASK_AGAIN = 0.2
 _WARNING = 0.93
 _TURN_MARGIN = 0.012
@@ -37,6 +39,7 @@ _TURN_MARGIN = 0.012
 
 class Mandate:
     def __init__(self, deadline: float, vacancy: float, membership: Membership) -> None:
+        self.has_relays = False
         self._deadline, self._membership, self._doubt_seconds = deadline, membership, doubt_seconds(deadline)
         self._settling = _SETTLING * self._doubt_seconds
         was_away = vacancy > self._settling  # For longer than an election takes.
@@ -103,7 +106,8 @@ class Mandate:
         if now - self._confirmed_at > _ETCD_AWAY * self._deadline:
             self._unconfirmed_at = now
         if last_return:  # Until a worker of the run has come, its hosts may be content with another coordinator.
-            self._was_findable |= self._etcd_seen_at - max(self._unconfirmed_at, 0) > DISCOVERY_SECONDS
+            first_look = _STRANDED * self._deadline * self.has_relays
+            self._was_findable |= self._etcd_seen_at - max(self._unconfirmed_at, first_look) > DISCOVERY_SECONDS
         if now - self._confirmed_at > _IN_TOUCH * self._deadline and self._halved_since <= now:
             self._blind_at = now
 

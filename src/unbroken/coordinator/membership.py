@@ -278,6 +278,7 @@ class Membership:
             self.sightings.see(worker, record.seen_at)
         elif not (record.report.hung_call or record.report.leaving or self.is_long_unseen(worker)):
             self.sightings.admit(worker, record.seen_at)
+            self.evictions.note_return(worker)
 
     def hear_host(self, pulse: Pulse) -> None:
         self._living.pop(pulse.host, None)  # So the oldest entries come first.
@@ -385,8 +386,7 @@ class Membership:
     def laid_out(self, workers: Sequence[str], previous: Sequence[str]) -> None:
         # Another process has evicted these, and they have not been back since.
         condemned = (self.evictions.announced & self.live.keys() & self.sightings.gone.keys()) - self.leaving
-        self.evictions.laid_out(workers, previous)
-        self.evictions.announced |= condemned
+        self.evictions.laid_out(workers, previous, condemned)
         self.departed.clear()
         for worker in sorted(set(workers) - set(previous)):
             self.sightings.renew(worker)
@@ -660,6 +660,10 @@ class Membership:
     def is_long_unseen(self, worker: str) -> bool:
         """By this coordinator itself."""
         return worker in self._records and self.elapsed - self._records[worker].seen_at > _GAP * self._deadline
+
+    def was_lately_silent(self, worker: str) -> bool:
+        record = self._records[worker]
+        return bool(record.earlier_spans) and self.elapsed - record.back_at < _ALARM_MEMORY * self._deadline
 
     def is_dead(self, worker: str) -> bool:
         """Whether its host has said so. A closed connection proves nothing, since a firewall can close one too."""

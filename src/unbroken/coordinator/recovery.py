@@ -284,6 +284,8 @@ class Recovery:
             self.evidence.record()
             if self._ties_excuse_the_job():
                 return None
+        elif self.blame.doubted(culprits) and self.ties.lack_a_party():
+            return None  # A successor cannot check the state of a side whose opponent is lost. That was no attempt.
         message = self.failures.corruption(fault, self._log.progress)
         return message and message + self._way_past_a_tie()
 

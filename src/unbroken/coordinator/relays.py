@@ -15,8 +15,8 @@ _SILENT = 0.4
 """Deadlines after which a silent relay is replaced."""
 _GROWING = 0.04
 """Deadlines between two reviews, while starting hosts may be waiting for more relays."""
-_EXCHANGE = 24
-"""Deadlines between two exchanges of a relay. Each makes the hosts of two relays move."""
+_EXCHANGE = 1
+"""Deadlines between two exchanges of a relay."""
 
 
 def _lot(host: str) -> int:
@@ -33,6 +33,8 @@ class Relays:
         self.announced = 0
         """While hosts are starting: how many the run will have with them."""
         self._inherited, self._awaits_hosts = set(inherited.relays), True
+        self._has_heard_a_relay = False
+        """Whether any of the inherited relays has found this coordinator."""
         self._listed: dict[str, str] = {}
         """The address of each host's relay, which a host no longer reports once it is stopping."""
         self._fan_in, self._deadline, self._reviewed_at = fan_in, deadline, 0.0
@@ -48,6 +50,10 @@ class Relays:
         was_awaiting, self._awaits_hosts = self._awaits_hosts and bool(self._inherited), False
         return was_awaiting
 
+    def put_off_exchange(self, busy_at: float) -> None:
+        """An exchange makes hosts move, which must not add to the load of a start, or of a slow coordinator."""
+        self._exchanged_at = max(self._exchanged_at, busy_at)
+
     def review(self, hosts: Mapping[str, tuple[HostHeartbeat, float]], now: float, size: int = 0) -> None:
         """Appoints relays as needed. `hosts` has each host's latest heartbeat, and the time of its arrival.
 
@@ -57,15 +63,20 @@ class Relays:
         able = {name: h.relay for name, (h, heard) in hosts.items() if h.relay is not None and heard > cutoff}
         self.appointed = {name for name, relay in able.items() if name in self.appointed or relay in self._inherited}
         running = {name: able[name] for name in self.appointed if able[name]}
+        self._has_heard_a_relay |= not self._inherited.isdisjoint(running.values())
         self._awaits_hosts &= now < self._deadline
         self._inherited = self._inherited - {*running.values()} if self._awaits_hosts else set()
         coming = max(max(size if size > FEW_HOSTS else 0, self.announced) - len(hosts), 0)
         wanted = self._wanted([heartbeat for heartbeat, _ in hosts.values()], coming)
         turns = max(wanted, 1) if len(hosts) + coming > FEW_HOSTS else 1
+        if cutoff > 0 and not self._has_heard_a_relay:  # They may all have stopped, and would leave hosts no route.
+            wanted += len(self._inherited)
         if self._awaits_hosts:  # The first few hosts do not show how many workers the others have.
             turns = max(turns, self.table.turns)
         # A large run's next coordinator will be on a host without workers, which needs all of its core for that.
         free = [name for name in able.keys() - self.appointed if turns == 1 or hosts[name][0].workers]
+        if self.announced - len(hosts) > FEW_HOSTS:
+            self.put_off_exchange(now)
         if (lacking := wanted - len(self.appointed) - len(self._inherited)) > 0:
             self.appointed.update(sorted(free, key=lambda name: (not able[name], _lot(name)))[:lacking])
         elif turns > 1 and now - self._exchanged_at > _EXCHANGE * self._deadline:
@@ -80,7 +91,7 @@ class Relays:
         self.table = self.table.changed(relays=relays, turns=turns)
 
     def _exchange_one(self, free: Sequence[str]) -> None:
-        """The first relays are the first hosts, which may all be in one rack. So half of them give way in time."""
+        """The first relays are the first hosts, which may all be in one rack. So half of them soon give way."""
         drawn = sorted([*self.appointed, *free], key=_lot)[: len(self.appointed)]
         missing = [name for name in drawn if name not in self.appointed]
         if 2 * len(missing) > len(drawn):

@@ -184,7 +184,7 @@ class _Server:
             candidacy.settings.retracts_to,
         )
         self._dispatcher = Dispatcher(candidacy, self._coordinator, lease, self._listener, claim.address)
-        self._subscribers = self._dispatcher.subscribers
+        self._subscribers, self._dispatcher.read_clock = self._dispatcher.subscribers, time.monotonic
         self._proofs = ProofReader(store, self._inbox.post, self._coordinator.lenders, self._send_request)
         self._dispatcher.take_reply, self._dispatcher.take_proof_request = self._take_reply, self._proofs.take_request
         self._orders = Orders(self._coordinator)

@@ -3,6 +3,8 @@
 The coordinator and the hosts each keep a table, and merge the copies that they get from each other. A merge keeps the
 later of two entries, so copies may come late, twice or in any order. No process owns the clocks, and so a failover
 resets none. Clocks need not agree: a time is moved to the receiver's clock so that it can only seem older than it is.
+So whoever answers a message must date the answer by a reading from after that message came. Any error the other way
+would be kept by each merge, and add up while a dead worker's entry goes back and forth.
 
 An eviction ends one *incarnation* of a worker, and a worker that returns begins the next. The incarnation is the key of
 the `evicted` event, so readers show one event however many processes have reported it.

@@ -134,6 +134,7 @@ class Subscribers:
     def review_relays(self, now: float, resumed_at: float) -> None:
         """No relay counts as silent for a delay of the coordinator's own, which ended at `resumed_at`."""
         heartbeats = {name: (host.heartbeat, max(host.heard_at, resumed_at)) for name, host in self._hosts.items()}
+        self._relays.put_off_exchange(resumed_at)
         self._relays.review(heartbeats, now, self.size)
 
     def forget(self, closed: Container[bytes], now: float) -> None:

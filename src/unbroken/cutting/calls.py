@@ -20,12 +20,13 @@ from torch.overrides import TorchFunctionMode
 from unbroken.cutting.attributes import containers_in
 from unbroken.cutting.hollow import places_of_tensors
 from unbroken.cutting.shell import Place, place, run_forward
-from unbroken.cutting.values import Values, tensors_in
+from unbroken.cutting.values import Values, needs_only_a_form, tensors_in
 from unbroken.numerics.after_step import has_after_step
 from unbroken.torch_private import (
     base_of,
     replacing_checkpoints,
     version_of,
+    without_modes,
     without_top_mode,
     wrapping_autograd_functions,
 )
@@ -106,6 +107,11 @@ class Call:
     def mutable_arguments(self) -> list[Any]:
         return containers_in((*self.args, *self.kwargs.values())) if self.is_unit else []
 
+    def generators(self) -> list[torch.Generator]:
+        """Those that `forward` has made for itself."""
+        given = (*self.args, *self.kwargs.values())
+        return [one for one in given if type(one) is torch.Generator and one is not torch.default_generator]
+
     def entry(self, result: Any, key: str, values: Values, model: nn.Module) -> str:
         """The call's entry in the log: its result, and all else that it has changed. Its new values get names."""
         names, changed = names_for(key), list[int]()
@@ -123,7 +129,17 @@ class Call:
             values.describe(getattr(*place(model, path), None), names_for(f"{key}/{path}"), self.operands)
             for path in self.left
         ]
-        return json.dumps([self.name, changed, form, containers, left])
+        return json.dumps([self.name, changed, form, containers, left, *map(state_of, self.generators())])
+
+
+def state_of(generator: torch.Generator) -> str:
+    with without_modes():
+        return generator.get_state().numpy().tobytes().hex()
+
+
+def set_state(generator: torch.Generator, state: str) -> None:
+    with without_modes():
+        generator.set_state(torch.frombuffer(bytearray.fromhex(state), dtype=torch.uint8))
 
 
 def names_for(key: str) -> Iterator[str]:
@@ -187,16 +203,13 @@ class Observer(TorchFunctionMode):
             self._is_in_a_call = False
 
     def _on_function(self, name: str, apply: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
-        """An `autograd.Function` is one call, since it gives its results their gradient only afterwards."""
+        """An `autograd.Function` is one call, since it may draw, and gives its results their gradient afterwards."""
         if self._is_in_a_call or name == "CheckpointFunction":
             return apply(*args, **kwargs)
         self._is_in_a_call = True
         try:
             with self._unseen():
-                if not any(map(self._is_variable, operands := tensors_in((args, kwargs)))):
-                    self.on_constant(operands)
-                    return apply(*args, **kwargs)
-                return self.on_call(Call(name, apply, args, kwargs, operands))
+                return self.on_call(Call(name, apply, args, kwargs, tensors_in((args, kwargs))))
         finally:
             self._is_in_a_call = False
 
@@ -231,6 +244,11 @@ class Observer(TorchFunctionMode):
             self._checkpoints -= 1
 
 
+def values_read_by(function: Any, args: Sequence[Any], kwargs: Mapping[str, Any]) -> list[Tensor]:
+    name = _name_of(function)
+    return [] if name in _OF_THE_FORM else tensors_in(_with_values(name, args, kwargs))
+
+
 def _name_of(function: Any) -> str:
     name = getattr(function, "__name__", "")
     return str(function.__self__.__name__ if name == "__get__" else name)
@@ -240,7 +258,7 @@ def _with_values(name: str, args: Sequence[Any], kwargs: Mapping[str, Any]) -> A
     """The arguments, without one that only gives a shape or a type."""
     if name in _LIKE_THE_SECOND:
         return args[:1]
-    return (args[1:] if name.endswith("_like") or name.startswith("new_") else args), kwargs
+    return (args[1:] if needs_only_a_form(name) else args), kwargs
 
 
 @cache

@@ -169,6 +169,8 @@ class Tape(TorchDispatchMode):
             source = self.source_of(tensor)
             if isinstance(source, Tensor) and source.nbytes <= _SMALL_BYTES:
                 return source.detach().clone()
+            if isinstance(source, Tensor) and source.layout == torch.strided:
+                return source.detach()  # `Module.float()` and the like give a parameter other data.
             return source
 
         arguments = _mapped(Tensor, kept, (args, kwargs))

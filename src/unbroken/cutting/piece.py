@@ -1,6 +1,7 @@
 """A layer of a model that was cut. It holds some of the model's modules and weights, and the rest without values."""
 
 import inspect
+import traceback
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from functools import partial
@@ -19,9 +20,9 @@ from unbroken.cutting.attributes import (
     may_prepare,
     snapshot,
 )
-from unbroken.cutting.calls import Anatomy, Call
+from unbroken.cutting.calls import Anatomy, Call, values_read_by
 from unbroken.cutting.outline import Outline
-from unbroken.cutting.replay import MODES, Make, Passed, Replay
+from unbroken.cutting.replay import MODES, OTHER_WAY, Make, Passed, Replay
 from unbroken.cutting.shell import ancestors, cannot_cut, hold, line_in
 from unbroken.cutting.shortcut import Shortcut, Shortcuts, has_log
 from unbroken.cutting.values import Values, tensors_in
@@ -34,7 +35,7 @@ from unbroken.numerics.outputs import checked_outputs
 from unbroken.numerics.own_names import AROUND, OWN_NAMES, OwnNames, first_uses
 from unbroken.numerics.state import read_json, write_json
 from unbroken.step_number import times_asked
-from unbroken.torch_private import forward_hooks, is_persistent
+from unbroken.torch_private import TensorWithoutValues, forward_hooks, is_persistent, without_modes
 
 
 def model_arguments(model: nn.Module, inputs: Sequence[Any]) -> tuple[Sequence[Any], dict[str, Any]]:
@@ -94,6 +95,27 @@ class ExtraStateOf(nn.Module):
         vars(self)["_model"].get_submodule(vars(self)["_path"]).set_extra_state(state)
 
 
+class _Foreign(Tensor):
+    """The class of the stand-in for another layer's buffer. No NaN would show that a block has read a mask."""
+
+    misuse: str
+
+    @classmethod
+    def __torch_function__(cls, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        with without_modes():
+            read = [one for one in values_read_by(func, args, kwargs or {}) if isinstance(one, _Foreign)]
+            if read and any(frame.f_code is Piece._make.__code__ for frame, _ in traceback.walk_stack(None)):
+                raise Refused(read[0].misuse)
+        return TensorWithoutValues.__torch_function__(func, types, args, kwargs or {})
+
+
+class _ForeignParameter(_Foreign, nn.Parameter):
+    """Nor would one survive an `argmax`."""
+
+
+_FOREIGN: dict[type, type] = {Tensor: _Foreign, nn.Parameter: _ForeignParameter}
+
+
 class Piece(nn.Module):
     compiled_call: CompiledCall | None = None
     """Set for `Job.compile`. Only the model's modules use it, since a replay cannot be one graph."""
@@ -137,6 +159,16 @@ class Piece(nn.Module):
         paths |= self._hold_extra_state(outer, plain)
         setattr(self, OWN_NAMES, OwnNames(paths, first_uses(model), _uses(model)))
         self.train()
+        self._mark_foreign(outline.layers[index].tensors)
+
+    def _mark_foreign(self, held: frozenset[str]) -> None:
+        for path, tensor in self._anatomy.tensors.items():
+            if type(tensor) in _FOREIGN and tensor.layout == torch.strided and path not in held:
+                reason = f"{OTHER_WAY} {path} in a block, although another layer holds that"
+                tensor.__class__, vars(tensor)["misuse"] = (
+                    _FOREIGN[type(tensor)],
+                    str(cannot_cut(self._anatomy.model, reason)),
+                )
 
     def _hold_extra_state(self, outer: Mapping[str, nn.Module], plain: Mapping[str, nn.Module]) -> dict[str, str]:
         """Returns the paths by the names of the new attributes."""

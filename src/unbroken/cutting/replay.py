@@ -14,10 +14,11 @@ from functools import lru_cache, partial
 from typing import Any, NamedTuple
 
 import numpy
+import torch
 from torch import Tensor, nn
 
 from unbroken.cutting.attributes import Hidden, Unknown
-from unbroken.cutting.calls import Anatomy, Call, Observer, names_for, whole_of
+from unbroken.cutting.calls import Anatomy, Call, Observer, names_for, set_state, state_of, whole_of
 from unbroken.cutting.outline import Outline
 from unbroken.cutting.shell import Reached, cannot_cut, line_in, place
 from unbroken.cutting.values import CannotMimic, tensors_in
@@ -25,8 +26,11 @@ from unbroken.errors import Refused
 
 INPUT = "input"
 MODES = "eval", "train"
-OWN_RANDOMNESS = "it draws from the generator of Python or NumPy between its modules, where only PyTorch's can be used"
-_OTHER_WAY = "on a branch that the first micro-batch did not take, it uses"
+OWN_RANDOMNESS = (
+    "between its modules it seeds a global generator, or draws from the generator of Python or NumPy, or in a way that "
+    "cannot be seen. Only PyTorch's own random operations can be used there"
+)
+OTHER_WAY = "on a branch that the first micro-batch did not take, it uses"
 _FEW_ELEMENTS = 4096
 _UNSEEN = "it uses a tensor that an earlier layer has computed outside PyTorch's operations, or left in another object"
 
@@ -50,8 +54,10 @@ def key_of(layer: int, name: str, counts: Counter[tuple[int, str]]) -> str:
 
 
 def other_generators() -> object:
+    """Only a call may move these, since every later layer would repeat any other draw, with a seed of its own."""
     state: Any = numpy.random.get_state(legacy=False)["state"]
-    return random.getstate(), state.get("pos"), numpy.asarray(state.get("key", state.get("state"))).tobytes()
+    of_numpy = state.get("pos"), numpy.asarray(state.get("key", state.get("state"))).tobytes()
+    return random.getstate(), of_numpy, state_of(torch.default_generator)
 
 
 _parsed = lru_cache(4096)(json.loads)
@@ -101,6 +107,7 @@ class Replay(Observer):
 
     def _finish(self, args: Sequence[Any], kwargs: Mapping[str, Any]) -> Any:
         with suppress(Reached), ExitStack() as stack:
+            stack.callback(self._refuse_misuses)
             stack.callback(self._hidden.show)
             output = self.run_model(args, kwargs)
             if self._answered < len(self._log):
@@ -115,6 +122,11 @@ class Replay(Observer):
         losses = (name for name in new if _looks_like_a_loss(values.by_name[name]))
         names = wanted.union(map(values.name_of, self._needed), self._kept, losses) - values.absent
         return Passed(tuple(self._log), {name: tensor for name, tensor in values.by_name.items() if name in names})
+
+    def _refuse_misuses(self) -> None:
+        for line in self.values.misuses:
+            reason = "a tensor of an earlier layer through TorchScript, `vmap`, an attribute or a closure"
+            raise cannot_cut(self.anatomy.model, f"{OTHER_WAY} {reason}, and not as an argument", line)
 
     def on_call(self, call: Call) -> Any:
         weights = self.paths_of(call.operands) & self.anatomy.parameters
@@ -153,10 +165,12 @@ class Replay(Observer):
         return (self._is_last and self._has_begun) or super().keeps_checkpoints()
 
     def _answer(self, call: Call, key: str) -> Any:
-        name, changed, form, containers, left = _parsed(self._log[self._answered])
+        name, changed, form, containers, left, *states = _parsed(self._log[self._answered])
         self._answered += 1
         if name != call.name or self._layer >= self._index:
             raise self._takes_another_way()
+        for generator, state in zip(call.generators(), states, strict=True):
+            set_state(generator, state)
         names, source = names_for(key), f"{name} gives"
         for number in changed:
             self._take_change(whole_of(call.operands[number]), f"{key}/argument {number}")
@@ -191,7 +205,7 @@ class Replay(Observer):
             self._kept.update(self.values.name_of(tensor) for tensor in tensors if tensor.numel() <= _FEW_ELEMENTS)
 
     def _hide(self, path: str) -> None:
-        reason = f"{_OTHER_WAY} the attribute {path}, which only another layer has set"
+        reason = f"{OTHER_WAY} the attribute {path}, which only another layer has set"
         self._hidden.hide(place(self.anatomy.model, path), Unknown(partial(_refusal, self.anatomy.model, reason)))
 
     def _make_own(self, call: Call, key: str) -> Any:
@@ -220,9 +234,9 @@ class Replay(Observer):
 
     def _require(self, operands: Sequence[Tensor], weights: frozenset[str] | set[str] = frozenset()) -> None:
         if any(self.values.name_of(one) in self.values.absent for one in operands):
-            raise self._refusal(f"{_OTHER_WAY} a tensor that no layer has passed on")
+            raise self._refusal(f"{OTHER_WAY} a tensor that no layer has passed on")
         if missing := (weights | self.paths_of(operands)) - self._held:
-            raise self._refusal(f"{_OTHER_WAY} {min(missing)}, which another layer holds")
+            raise self._refusal(f"{OTHER_WAY} {min(missing)}, which another layer holds")
 
     def _takes_another_way(self) -> AnotherBranch:
         refusal = self._refusal(

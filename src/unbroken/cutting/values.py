@@ -13,9 +13,9 @@ import torch
 from torch import Tensor, nn
 from torch.utils.hooks import RemovableHandle
 
-from unbroken.cutting.shell import stand_in
+from unbroken.cutting.shell import line_in, stand_in
 from unbroken.device.interface import default_device
-from unbroken.torch_private import base_of
+from unbroken.torch_private import TensorWithoutValues, base_of
 
 PLAIN = (type(None), bool, int, float, str)
 _CONTAINERS: dict[str, Any] = {"tuple": tuple, "list": list, "Size": torch.Size}
@@ -23,6 +23,27 @@ _CONTAINERS: dict[str, Any] = {"tuple": tuple, "list": list, "Size": torch.Size}
 
 class CannotMimic(Exception):
     """Has the name of a result's class."""
+
+
+class Absent(TensorWithoutValues):
+    """Stands for a value that only another layer has. An operation reaches it only if no `Observer` has seen that."""
+
+    misuses: list[str]
+
+    @classmethod
+    def __torch_dispatch__(cls, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:  # type: ignore[override]
+        name = func.overloadpacket.__name__
+        if needs_only_a_form(name) and type(first := args[0]) is cls:
+            return func(stand_in(first.shape, first.dtype, first.device), *args[1:], **(kwargs or {}))
+        for one in tensors_in((args, kwargs or {})):
+            if type(one) is cls:
+                one.misuses.append(line_in())
+        raise RuntimeError("Only another layer has this tensor.")
+
+
+def needs_only_a_form(operation: str) -> bool:
+    """Of its first argument."""
+    return operation.endswith("_like") or operation.startswith("new_")
 
 
 def tensors_in(value: Any) -> list[Tensor]:
@@ -58,6 +79,8 @@ class Values:
         self.by_name: dict[str, Tensor] = {}
         self.absent: set[str] = set()
         """The names of the stand-ins."""
+        self.misuses: list[str] = []
+        """The lines that have used one unseen. An error would not do, since TorchScript hides it."""
         self._names: dict[int, str] = {}
         self._weights, self._paths = weights, paths
 
@@ -119,7 +142,8 @@ class Values:
         match form:
             case ["new", shape, dtype, is_cpu]:
                 if (tensor := received(name := next(names))) is None:
-                    tensor = stand_in(shape, getattr(torch, dtype), "cpu" if is_cpu else default_device().torch_device)
+                    tensor = Absent(shape, getattr(torch, dtype), "cpu" if is_cpu else default_device().torch_device)
+                    tensor.misuses = self.misuses
                     self.absent.add(name)
                 self.add(name, tensor)
                 return tensor

@@ -20,7 +20,7 @@ from unbroken.numerics.after_step import AfterStep
 from unbroken.numerics.digests import NOTES, Digests, combine, state_hash
 from unbroken.numerics.extra_state import ExtraState
 from unbroken.numerics.state import EXTRA, State, hashing, read_json, storable, write_json
-from unbroken.numerics.tensors import is_block
+from unbroken.numerics.tensors import PassKind, is_block
 from unbroken.numerics.update import format2
 from unbroken.numerics.update.format2_owners import Fingerprint
 from unbroken.numerics.update.sealed import SealedUpdate
@@ -83,6 +83,10 @@ class LayerState:
     """For a tied weight: the `hook_numbers` of the hooks that the job's `optimizer` has registered on it."""
     hashes: dict[Place, str] = field(init=False, default_factory=dict)
     """Of its large tensors, when they were last hashed."""
+    cleared_passes: set[PassKind] = field(init=False, default_factory=set)
+    """For `Model.check_pass`: the kinds of pass whose trial has added no gradient, here or on a snapshot's sender."""
+    doubtful_passes: set[PassKind] = field(init=False, default_factory=set)
+    """The kinds that may add one for another input."""
     _switched: dict[int, bool] = field(init=False, default_factory=dict)
     """By place, the `requires_grad` of each trainable that updates have frozen or thawed."""
     _built_strides: dict[int, Sequence[int]] = field(init=False, default_factory=dict)

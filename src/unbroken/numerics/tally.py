@@ -49,7 +49,7 @@ def tally(all_stats: Sequence[StepStats], checksums: Sequence[int], clip_norm: f
     norms = Counter(item for stats in all_stats for item in stats.norms.items())
     return Tally(
         sum(checksums) % _MODULUS,
-        None if clip_norm is None else float(clip_norm),
+        None if clip_norm is None or math.isinf(clip_norm) else float(clip_norm),  # JSON has no infinity.
         losses=_condensed([loss for loss, _ in pairs]),
         counts=_condensed([count for _, count in pairs]),
         norms=tuple((norm, votes) for (_, norm), votes in sorted(norms.items())),

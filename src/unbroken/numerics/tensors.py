@@ -10,6 +10,10 @@ Tensors = tuple[Tensor | None, ...]
 """What passes between two layers, forward or backward."""
 
 
+PassKind = tuple[int, frozenset[str]]
+"""How many hooks a layer's forward pass has registered, and the names of the autograd functions that it has applied."""
+
+
 class FinishedPass(NamedTuple):
     """One layer's forward and backward pass of one micro-batch."""
 

@@ -10,6 +10,7 @@ from unbroken.checkpoint import forgotten
 from unbroken.checkpoint.catalog import is_kept, saved_steps
 from unbroken.checkpoint.records.in_doubt import refuse_if_in_doubt
 from unbroken.checkpoint.records.run import RunRecord, read_bits
+from unbroken.checkpoint.records.texts import TextPin
 from unbroken.checkpoint.store import Store
 from unbroken.errors import Damaged, Refused
 from unbroken.events import Evaluated
@@ -18,6 +19,7 @@ from unbroken.numerics.job_file import JobFile
 from unbroken.observe.history import open_run
 from unbroken.observe.replay import model_at
 from unbroken.preflight.fingerprint import PreflightResult, bits_differences, job_differences
+from unbroken.preflight.texts.changes import compare
 
 
 def evaluate(directory: str, file: JobFile, step: int | None, warn: Callable[[str], None]) -> Evaluated:
@@ -30,7 +32,11 @@ def evaluate(directory: str, file: JobFile, step: int | None, warn: Callable[[st
         raise Refused(f"{file.path} has no held-out set. Give its Job an eval_dataset and an eval_every.")
     step = _choose_step(store, step)
     if difference := difference_from_run(store, run, preflight, step, warn):
-        raise Refused(f"The run cannot be evaluated with {file.path}: {difference}. Only the evaluation may differ.")
+        is_older = (pinned := TextPin(store).job) and not pinned.future
+        remedy = ", and in a run of an earlier version only after one start with its own command" * bool(is_older)
+        raise Refused(
+            f"The run cannot be evaluated with {file.path}: {difference}. Only the evaluation may differ{remedy}."
+        )
     try:
         model = model_at(step, directory, store, run, file, preflight)
     except Damaged:
@@ -54,9 +60,12 @@ def _choose_step(store: Store, step: int | None) -> int:
 def difference_from_run(
     store: Store, run: RunRecord, preflight: PreflightResult, step: int, warn: Callable[[str], None]
 ) -> str:
-    """Another processor is fine, although its fingerprints of the layers then say nothing."""
+    """As for a resume, but another processor or other versions of libraries are fine."""
     here, bits = preflight.job, read_bits(store)
     differences = list(job_differences(replace(run.job, held_out=here.held_out), here, trained=step))
+    if pinned := TextPin(store).job:
+        texts = {name: text for name, text in pinned.texts.items() if text.kind != "library"}
+        differences += compare(replace(pinned, texts=texts), preflight.texts).refused
     if bits and not differences:
         if any(bits_differences(replace(bits, examples={}, layers={}, without_ramp={}), preflight.bits)):
             warn("This machine's arithmetic is not the run's: last digits may differ, and layers are not compared.")

@@ -3,7 +3,6 @@
 The job is needed for the uncut model's names and for its optimizer's groups. One layer is held at a time.
 """
 
-import gc
 import sys
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -56,7 +55,6 @@ def _pieces(model: Model, store: Store, step: int) -> Iterator[dict[str, Any]]:
     written, settings, stand_ins = set[str](), dict[str, _Settings](), dict[str, nn.Parameter]()
     for layer in range(len(model.job.layers)):
         model.keep(())
-        gc.collect()  # An optimizer and its scheduler refer to each other.
         model.device.release_memory(freed=sys.maxsize)  # The heap's holes would grow to the size of the whole state.
         model.build(layer, at_start=False)
         load_checkpoint(model, store, step)

@@ -70,7 +70,7 @@ def compare_evaluations(terms: Sequence[Term], others: Mapping[int, Evaluated], 
 def check_evaluations(terms: Sequence[Term], held_out: HeldOut | None, found: Container[int]) -> Iterator[Finding]:
     """An evaluation is due before the next step is reported, and the final one before the last checkpoint.
 
-    The `terms` are all that had this `held_out`. `found` has the steps that any term has evaluated.
+    The `terms` are all that had this `held_out`. `found` has the steps that count as evaluated.
     """
     if held_out is None:
         return

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Iterable, Iterator, Sequence
-from itertools import pairwise
+from itertools import chain, pairwise
 
 from msgspec.structs import replace
 
@@ -14,7 +14,7 @@ from unbroken.checkpoint.store import Store
 from unbroken.events import Restored, Started
 from unbroken.numerics.data_order import HeldOut
 from unbroken.numerics.digests import Digests
-from unbroken.observe.history_checks import Term
+from unbroken.observe.history_checks import Term, evaluations, first_reports
 
 
 def by_evaluation(store: Store, run: RunRecord, terms: Sequence[Term]) -> list[tuple[Sequence[Term], HeldOut | None]]:
@@ -24,6 +24,12 @@ def by_evaluation(store: Store, run: RunRecord, terms: Sequence[Term]) -> list[t
     held_out = [first.held_out if first else run.job.held_out, *(one.future.held_out for one in revisions)]
     cuts = [0, *(count_terms(store, one.before) for one in revisions), len(terms)]
     return [(terms[start:end], one) for (start, end), one in zip(pairwise(cuts), held_out, strict=True)]
+
+
+def evaluated_steps(periods: Sequence[Sequence[Term]], index: int) -> set[int]:
+    """For one of `by_evaluation`'s periods. An earlier period's evaluation is none of a step that this one trained."""
+    steps = [evaluations(terms).keys() for terms in periods]
+    return set(chain(*steps[:index])).difference(first_reports(periods[index])).union(*steps[index:])
 
 
 def comparable_evidence(store: Store, terms: Sequence[Term], evidence: Iterable[Evidence]) -> Iterator[Evidence]:

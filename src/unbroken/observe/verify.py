@@ -1,6 +1,7 @@
 """`unbroken verify`: checks a run's history, checkpoints and worker evidence. The run may be live."""
 
 from collections.abc import Iterator, Mapping, Sequence
+from functools import partial
 
 from unbroken.agent.init_from.parent import objections
 from unbroken.checkpoint import attempts, catalog, ledger
@@ -52,14 +53,15 @@ def _verify(directory: str, against: str | None) -> Verification:
     # A report with the very same time is the same report: the other directory is this one, or a copy of it.
     independent = [step for step in common if steps[step].time != other_steps[step].time]
     periods, evaluations = revisions.by_evaluation(store, run, terms), history_checks.evaluations(terms)
+    evaluated = partial(revisions.evaluated_steps, [own for own, _ in periods])
     found = [
         *((Promise.EXACT, change) for change in changed_results(store)),
         *history_checks.check_steps(terms, steps, run.first_step, saved),
         *history_checks.check_examples(steps, run.order),
         *(
             finding
-            for own, held_out in periods
-            for finding in history_checks.check_evaluations(own, held_out, evaluations)
+            for index, (own, held_out) in enumerate(periods)
+            for finding in history_checks.check_evaluations(own, held_out, evaluated(index))
         ),
         *history_checks.compare_evaluations(periods[-1][0], other_evaluations, str(against)),
         *history_checks.check_layouts(terms, run.layer_states),
@@ -84,7 +86,7 @@ def _verify(directory: str, against: str | None) -> Verification:
         if save.step not in given_up:
             found += _check_checkpoint(store, run, save, evidence.after[save.step])
     checked = {
-        Promise.CHECKPOINTS: f"rehashed the checkpoints of steps {checkpoints}" if checkpoints else "no checkpoint yet",
+        Promise.CHECKPOINTS: f"rehashed the saves of steps {checkpoints}" if checkpoints else "no checkpoint yet",
         Promise.REPLICAS: f"{pairs} pairs of hashes compared" if (pairs := evidence.comparisons) else "none to compare",
         Promise.EXACT: f"{len(steps)} steps",
         Promise.MEMBERSHIP: f"{evidence.updates} updates checked against the layout, but not eviction times",

@@ -26,7 +26,7 @@ class Placement:
         """The previous layout without the workers that have left, and with each new worker where it helps most.
 
         A worker goes only to a stage for which it has the memory that `needs` gives, and otherwise stays a spare.
-        It prefers the stages that are in its site already.
+        It prefers the stages that are in its site already, and of those the ones that have a micro-batch for it.
         """
         if not self._min_stages <= previous.stages <= min(self._max_stages, len(workers)):
             return None
@@ -43,7 +43,8 @@ class Placement:
         for worker in sorted(unplaced.values(), key=lambda worker: worker.memory):  # The smallest have least choice.
             possible = [stage for stage in stages if needs[stage] <= worker.memory]
             if nearby := [stage for stage in possible if worker.site in sites[stage] or not sites[stage]] or possible:
-                stage = max(nearby, key=lambda s: (needed[s] <= worker.layer_states, work[s] / (speeds[s] or 1e-9)))
+                with_work = [stage for stage in nearby if len(dp_groups[stage]) < self._micro_batches] or nearby
+                stage = max(with_work, key=lambda s: (needed[s] <= worker.layer_states, work[s] / (speeds[s] or 1e-9)))
                 dp_groups[stage].append(worker)
                 speeds[stage] += worker.speed
                 sites[stage].add(worker.site)

@@ -241,6 +241,16 @@ class Planner:
             costs_nothing = self._objective(workers, previous)(same) <= for_equals.score
         if costs_nothing and is_acceptable(same, among_equals=True):
             return self._to_plan(same)
+        if costs_nothing and present and present.world_size < len(workers) and not keep_shape:
+            # The newcomers may be of use only in a layout that moves more state than the search was willing to.
+            anew = self._search(workers, None, keep_shape=False).candidate
+            if self._step_seconds(anew) < self._step_seconds(present) and is_acceptable(anew, among_equals=True):
+                return self._to_plan(anew)
+        if costs_nothing and present:  # A useless new machine must not keep out the workers of the present ones.
+            machines = _machines(present)
+            others = [worker for worker in workers if worker.host_name in machines]
+            if present.world_size < len(others) < len(workers):
+                return self._best(others, previous, keep_shape, fewest_spares)
         options = self._unequal_options(workers, previous, keep_shape)
         if present:
             options = [option for option in options if is_acceptable(option.candidate, costs_nothing)]
@@ -419,8 +429,9 @@ def _in_two_racks(guess: CandidateLayout, objective: Objective) -> CandidateLayo
 
 
 def _layers_in_pairs(candidate: CandidateLayout) -> int:
-    """Those with fewer than three holders."""
-    return sum(stop - start for stage, (start, stop) in candidate.chunks() if candidate.dp_groups[stage].size < 3)
+    """Those that fewer than three machines hold."""
+    machines = [len({worker.host_name for worker in dp_group.workers}) for dp_group in candidate.dp_groups]
+    return sum(stop - start for stage, (start, stop) in candidate.chunks() if machines[stage] < 3)
 
 
 def _machines(candidate: CandidateLayout) -> set[str]:

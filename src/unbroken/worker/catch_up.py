@@ -42,7 +42,7 @@ class StateTransfer:
 
     def send_snapshot(self, name: str, receiver: str) -> None:
         """Sends a copy, since the layer state may be updated before the receiver has it."""
-        for number, piece in enumerate(snapshots.cut(self._model.layer_states[name].state())):
+        for number, piece in enumerate(snapshots.cut(self._model.layer_states[name])):
             self._transport.yield_to_heartbeat()
             tensors = copies_to_send(piece.tensors)
             self._transport.send(self._generation, receiver, ("state", name, number), tensors, piece.note)

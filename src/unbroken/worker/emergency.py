@@ -15,7 +15,7 @@ import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field, replace
 from functools import partial
-from itertools import chain, count, zip_longest
+from itertools import count
 
 from unbroken.checkpoint import catalog, emergency, spill
 from unbroken.checkpoint.emergency import Contribution, EmergencyCheckpoints
@@ -27,6 +27,7 @@ from unbroken.checkpoint.store.base import Unreadable
 from unbroken.checkpoint.store.side_by_side import side_by_side
 from unbroken.checkpoint.store.timeouts import ReadThreads, RepeatingStore, request_seconds
 from unbroken.comm import messages as m
+from unbroken.comm.parties import parties_alternating
 from unbroken.comm.system import REAL_SYSTEM, System
 from unbroken.comm.timings import timeout_scale
 from unbroken.errors import UnbrokenError
@@ -199,7 +200,7 @@ class EmergencyWriter:
         if not has_work:
             self._repeat_lost_reports(own.state)
         # If all its replicas have stalled, they wait for this worker's share of the step before.
-        is_alone = effort.contributors.intersection(_writers_in_turn(held, None)) == {own.worker}
+        is_alone = effort.contributors.intersection(_writers_in_turn(held)) == {own.worker}
         if self._is_in_a_long_update or is_alone or not has_work:
             has_work |= self._fall_back(checkpoints, held, ledger, began - effort.disputed_at)
         effort.done_at = math.inf if has_work else min(effort.done_at, self._system.monotonic())
@@ -254,7 +255,7 @@ class EmergencyWriter:
         own = held.testimony
         if last and last.state == own.state and last.copy is copy:
             return last
-        turn = _writers_in_turn(held, copy).index(own.worker) // _WRITERS
+        turn = 0 if _is_a_share(copy) else _writers_in_turn(held).index(own.worker) // _WRITERS
         return _Effort(own.state, self._system.monotonic() + turn * _RESERVES * self._timeout, copy)
 
     def _confirm(self, checkpoints: EmergencyCheckpoints, state: m.StateHashes) -> None:
@@ -300,14 +301,13 @@ class EmergencyWriter:
             self.obstacle = f"A pass that has changed the state of {describe_state(min(changed))} has not ended."
             self._access.end_the_task()  # Or the next pass would change it again at once.
 
-        files, replicas = as_files(by_name), _writers_in_turn(held, effort.copy)
+        files = as_files(by_name)
         effort.shards = frozenset(shard.id for file in files for shard in file)
 
         def is_due(file: File) -> bool:
             return any(one.id not in stored for one in file) and changed.isdisjoint(one.id[0] for one in file)
 
-        place, writers = replicas.index(own.worker), min(len(replicas), _WRITERS)
-        missing = [list(filter(is_due, files[(place + offset) % writers :: writers])) for offset in range(writers)]
+        missing = [list(filter(is_due, part)) for part in self._parts_in_turn(files, held, effort.copy)]
         share = next(filter(None, missing), []) if has_testified else missing[0]
         if share or not has_testified:
             prefix = f"{emergency.new_prefix(ledger, own.state.step, held.seq)}{own.worker}{EMERGENCY_TAG}"
@@ -321,6 +321,14 @@ class EmergencyWriter:
         if has_more and not has_testified:
             effort.write_at = now + (now - began) / 2 + _PEERS * self._timeout
         return has_more
+
+    def _parts_in_turn(self, files: list[File], held: HeldState, copy: Copy | None) -> list[list[File]]:
+        """The files that fall to this worker, and then those that it writes if its replicas do not."""
+        if _is_a_share(copy):
+            return [[file for file in files if file[0].id[0] in self._trainer.share.first], files]
+        replicas = _writers_in_turn(held)
+        place, writers = replicas.index(held.testimony.worker), min(len(replicas), _WRITERS)
+        return [files[(place + offset) % writers :: writers] for offset in range(writers)]
 
     def _cut(self, effort: _Effort) -> dict[str, list[HeldShard]] | None:
         """By layer state. None if an update is changing the live state, or has changed it."""
@@ -353,12 +361,11 @@ class EmergencyWriter:
         return now.step == state.step and state.digests.items() <= now.digests.items()
 
 
-def _writers_in_turn(held: HeldState, copy: Copy | None) -> list[str]:
+def _is_a_share(copy: Copy | None) -> bool:
+    return copy is not None and 0 < len(copy.places) < len(copy.state.digests)
+
+
+def _writers_in_turn(held: HeldState) -> list[str]:
     """This worker's data-parallel group. Machines alternate, so that the first writers are each other's witnesses."""
     me, groups = held.testimony.worker, held.layout.dp_groups if held.layout else ()
-    if copy and 0 < len(copy.places) < len(copy.state.digests):  # Nobody else has this share.
-        return [me]
-    by_machine: dict[str, list[str]] = {}
-    for worker in next((group for group in groups if me in group), (me,)):
-        by_machine.setdefault(m.machine_of(worker), []).append(worker)
-    return [worker for worker in chain(*zip_longest(*by_machine.values())) if worker]
+    return parties_alternating(next((group for group in groups if me in group), (me,)))

@@ -114,7 +114,7 @@ class HandOver:
         room = _IN_FLIGHT - sum(stream.sent - stream.confirmed for stream in self._streams.values())
         for receiver, stream in self._streams.items():
             if room and stream.unsent is None and stream.name in self._replica.state_hashes.digests:
-                stream.unsent = snapshots.cut(self._replica.model.layer_states[stream.name].state())
+                stream.unsent = snapshots.cut(self._replica.model.layer_states[stream.name])
                 stream.upcoming = next(stream.unsent)
             while room and stream.unsent and (piece := stream.upcoming):
                 key = ("state", stream.name, stream.sent)

@@ -92,7 +92,7 @@ class LayoutLoader:
             if missing:
                 spare = self._memory - self._costs.loading_memory(held, missing)
                 replica.update_log.fit(spare)
-                replica.fit_buckets(spare - replica.update_log.size)
+                replica.fit_buckets(self._memory if self._only_fills_in(missing) else spare - replica.update_log.size)
                 writer.make_room()
                 self._load(missing, reader)
             self._hand_over.serve_until(lambda: not self._hand_over.owed)
@@ -106,6 +106,13 @@ class LayoutLoader:
                 trace.add("load", f"{size} bytes from {source}", began, time.time() - began)
         finally:
             replica.model.keep(replica.state_hashes.digests)
+
+    def _only_fills_in(self, missing: Collection[str]) -> bool:
+        """Whether just this worker's layers are built, and snapshots go straight into them. That takes no more memory
+        than a step, so a learner keeps the buckets whose pages it has touched in advance.
+        """
+        built = self._replica.model.layer_states.keys()
+        return built == set(self._needed) and all(name in self._incoming for name in missing)
 
     def _keep_current_state(self) -> set[str]:
         """Drops what is outdated or unneeded. State that is sent away stays for now, in case its receiver dies."""

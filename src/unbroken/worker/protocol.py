@@ -158,6 +158,7 @@ class WorkerProtocol:
         self.layout: Layout | None = None
         self._layout_known_to = -1
         """The coordinator under which `layout` has trained. It need not be sent the layout at each quiesce."""
+        self._speed = 0
         self._departed: tuple[str, ...] = ()
         self._absent: dict[str, int] = {}
         self._as_of = m.SequenceNumber(0, 0)
@@ -316,6 +317,7 @@ class WorkerProtocol:
             witnesses=self._witnesses if self._unconfirmed else {},
             unvetted=not self._is_vetted,
             can_undo=outcome.can_undo,
+            speed=0 if known else self._speed,
         )
 
     def _with_head_start(self, command: m.Command, tasks: list[Task]) -> list[Task]:
@@ -363,6 +365,8 @@ class WorkerProtocol:
                 if self._problem:
                     return []
                 self._prepared, self._layout_known_to = None, m.coordinator_of(seq.generation)
+                if command.speeds and self.layout:
+                    self._speed = command.speeds[self.layout.workers.index(self._peer.id)]
                 if command.checkpoint and self._peer.id not in command.cannot_write:
                     tasks.append(Snapshot(seq, command.cannot_write, copy_first=command.copy_first))
                 if command.learners:

@@ -15,21 +15,23 @@ from unbroken.comm.transport import Message
 from unbroken.device.host import bytes_of, overwrite
 from unbroken.device.interface import default_device
 from unbroken.numerics.layer_state import LayerState
-from unbroken.numerics.state import OwnedState, State
-from unbroken.numerics.tensors import dense
+from unbroken.numerics.state import OwnedState
+from unbroken.numerics.tensors import PassKind, dense
 
 PIECE_BYTES = 512 << 10
 _GPU_PIECE_BYTES = 16 << 20
 """Each piece from a GPU waits for that to reach it."""
-_CONTENTS = msgspec.msgpack.Decoder(dict[str, frames.Form])
-"""The note of a snapshot's first piece."""
+_CONTENTS = msgspec.msgpack.Decoder(tuple[dict[str, frames.Form], set[PassKind]])
+"""The note of a snapshot's first piece. All would wait for a newcomer that tried the cleared passes once more."""
 _CPU = torch.device("cpu")
 
 
-def cut(state: State) -> Iterator[Message]:
+def cut(layer_state: LayerState) -> Iterator[Message]:
     """The pieces of a snapshot. They share the memory of the state."""
+    state = layer_state.state()
     tensors = tuple(map(dense, state.values()))
-    note = msgspec.msgpack.encode(dict(zip(state, frames.describe(tensors), strict=True)))
+    forms = dict(zip(state, frames.describe(tensors), strict=True))
+    note = msgspec.msgpack.encode((forms, layer_state.cleared_passes))
     memories = [bytes_of(tensor) for tensor in tensors]
     for piece in _pieces([tensor.nbytes for tensor in tensors]):
         yield Message(tuple([memories[index][part] for index, part in piece]), note)
@@ -39,7 +41,8 @@ def cut(state: State) -> Iterator[Message]:
 def load(layer_state: LayerState, take: Callable[[int], Message]) -> int:
     """Loads a snapshot, whose pieces `take` returns by number. Returns how many there were."""
     message, constants, device = take(0), layer_state.constants(), default_device()
-    live, forms = constants | layer_state.variables(), _CONTENTS.decode(message.note)
+    live = constants | layer_state.variables()
+    forms, cleared_passes = _CONTENTS.decode(message.note)
     with device.lasting_memory():
         state = OwnedState({name: _target(form, live.get(name)) for name, form in forms.items()})
     writers = [overwrite if name in constants else Tensor.copy_ for name in state]
@@ -51,6 +54,7 @@ def load(layer_state: LayerState, take: Callable[[int], Message]) -> int:
             assert data is not None
             writers[index](targets[index][part], data)
     layer_state.load(state)
+    layer_state.cleared_passes |= cleared_passes - layer_state.doubtful_passes
     return len(pieces)
 
 

@@ -24,7 +24,7 @@ from unbroken.errors import CallRaised, Damaged, UnbrokenError
 from unbroken.numerics.step_result import StepStats
 from unbroken.worker.attempt import for_vote
 from unbroken.worker.catch_up import StateTransfer, advance_learner, become_learner
-from unbroken.worker.earlier_state import LONG_UPDATE, EarlierState, needs_whole_copies, share_of
+from unbroken.worker.earlier_state import LONG_UPDATE, EarlierState, Share, needs_whole_copies, share_of
 from unbroken.worker.loading import CheckpointReader, LayoutLoader
 from unbroken.worker.pipeline import StageRuntime
 from unbroken.worker.protocol import (
@@ -82,10 +82,10 @@ class Trainer:
         """The last generation in which spare memory went to learners, and so was not free for a checkpoint."""
         self._update_seconds = 0.0
         """Of the last update."""
-        self._share: frozenset[str] = frozenset()
-        """The layer states of which this worker copies the state before each update."""
+        self.share = Share()
+        """What this worker copies of its state before each update."""
         self._copies_all = False
-        """Whether the last decision asked for whole copies, as the next probably will."""
+        """Whether the last decision in this layout asked for whole copies, as the next probably will."""
         self._expedited: deque[SendSnapshots] = deque()
 
     def expedite(self, tasks: Iterable[Task]) -> None:
@@ -176,7 +176,7 @@ class Trainer:
         if task.quotas:
             stage.set_quotas(task.quotas)
             self.transport.watch(task.seq.generation, stage.peers())
-        if not self._copies_all and self.earlier_state.begin(replica, self._share, stage.spare_memory):
+        if not self._copies_all and self.earlier_state.begin(replica, self.share.names, stage.spare_memory):
             stage.when_idle = self.earlier_state.advance
         step = train_step(task, stage, replica, self.data, self.spot_checks, self.writer, self.trace)
         try:
@@ -209,7 +209,7 @@ class Trainer:
         """Copies the state. The update's log and its spot check get only the spare memory that the copy leaves."""
         stage, spare, self._copies_all = self.stage, self.stage.spare_memory if self.stage else 0, is_whole
         with self.trace("update", "copy"):
-            share = None if is_whole else self._share
+            share = None if is_whole else self.share.names
             self.earlier_state.renew(self.replica, spare - self.replica.update_log.size, share)
         if stage:
             stage.spare_memory = spare - self.earlier_state.memory
@@ -326,7 +326,8 @@ class Trainer:
             backend = ZeroMQBackend(transport) if command.force_zeromq else self.backend
             self.stage = self.runtime(command, replica, transport, backend, self.settings, self.trace)
             self._stage_index, self.stage.between_passes = self.stage.index, self._send_snapshots
-            self._share = share_of(transport.me, self.stage.gradient_groups, replica.profile)
+            self.share = share_of(transport.me, self.stage.gradient_groups, replica.profile)
+            self._copies_all = False
             transport.connect(generation, command.addresses, loader.peers | self.stage.peers())
             backend.open(generation, replica.model.device.torch_device)
             if self.settings.gpus:

@@ -6,12 +6,13 @@ Files in AUDIT_TRAPS make a worker stop, die, hang or raise at a chosen place. N
 """
 
 import hashlib
+import mmap
 import os
 import posix
 import signal
 import socket
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from functools import partial
 from itertools import groupby, pairwise
 
@@ -20,6 +21,7 @@ import torch
 from inside_updates import around_updates
 from torch import Tensor, nn
 from torch.nn.functional import cross_entropy, normalize
+from torch.optim.lr_scheduler import LambdaLR
 
 from unbroken import Job
 
@@ -96,8 +98,9 @@ class Counter(nn.Module):
 
 
 class Block(nn.Module):
-    def __init__(self, inputs: int, outputs: int) -> None:
+    def __init__(self, inputs: int, outputs: int, ballast: int) -> None:
         super().__init__()
+        self.ballast = ballast
         trap("build")
         if BUILD and psutil.Process().net_connections("tcp"):
             time.sleep(BUILD)
@@ -106,12 +109,28 @@ class Block(nn.Module):
     def forward(self, x: Tensor, uses: Tensor) -> tuple[Tensor, Tensor]:
         trap("forward")
         if errs("flip"):  # It adds, since two flips of one bit would leave a sound state and be a wrong gradient.
-            self.linear.bias.detach().numpy().view("int32")[0] += 1 << 18
+            bits(self.linear.bias)[0] += 1 << 18
         if self.training and errs("gradient"):
             x = x * 1.01
         if PACE:
             time.sleep(PACE)
+        if self.ballast:  # The backward pass needs this 1, and so keeps all of its storage, which is never touched.
+            x = x * torch.frombuffer(mmap.mmap(-1, self.ballast), dtype=torch.float32)[0].fill_(1)
         return self.dropout(torch.tanh(self.linear(x))), uses * 1.0
+
+
+class Module(nn.Module):
+    """The same layers, for Unbroken to cut. The counter's second result passes all blocks by."""
+
+    def __init__(self, builders: list[Callable[[], nn.Module]]) -> None:
+        super().__init__()
+        self.blocks = nn.ModuleList(build() for build in builders)
+
+    def forward(self, x: Tensor, index: Tensor) -> tuple[Tensor, Tensor]:
+        x, uses = self.blocks[0](x, index)
+        for block in self.blocks[1:]:
+            x, _ = block(x, x.new_zeros(1))
+        return x, uses
 
 
 def loss(output: tuple[Tensor, Tensor], target: Tensor) -> tuple[Tensor, int]:
@@ -119,8 +138,12 @@ def loss(output: tuple[Tensor, Tensor], target: Tensor) -> tuple[Tensor, int]:
     return cross_entropy(4 * logits, target, reduction="sum") - 0.01 * (uses - uses.detach()).sum(), len(target)
 
 
+def bits(parameter: Tensor) -> Tensor:
+    return parameter.data.view(torch.int32).view(-1)
+
+
 def digest(tensor: torch.Tensor) -> str:
-    return hashlib.sha256(tensor.detach().contiguous().numpy().tobytes()).hexdigest()[:12]
+    return hashlib.sha256(tensor.detach().cpu().contiguous().numpy().tobytes()).hexdigest()[:12]
 
 
 def optimizer(named: Iterable[tuple[str, nn.Parameter]]) -> torch.optim.Optimizer:
@@ -147,8 +170,8 @@ def optimizer(named: Iterable[tuple[str, nn.Parameter]]) -> torch.optim.Optimize
 
     def after() -> None:
         if weights and errs("update"):
-            weights[0].detach().numpy().view("int32").reshape(-1)[0] ^= 1 << 18
-        for layer, members in groupby(named, lambda item: item[0].split(".")[0]):
+            bits(weights[0])[0] ^= 1 << 18
+        for layer, members in groupby(named, lambda item: item[0].removeprefix("blocks.").split(".")[0]):
             parameters = [p for _, p in members]
             states = [made.state.get(p, {}) for p in parameters]
             moments = [state[key] for state in states for key in ("exp_avg", "exp_avg_sq") if key in state]
@@ -160,15 +183,30 @@ def optimizer(named: Iterable[tuple[str, nn.Parameter]]) -> torch.optim.Optimize
     return around_updates(made, before, after)
 
 
-def job(steps: int = 100, width: int = 64) -> Job:
+def schedule(turns: tuple[int, ...], optimizer: torch.optim.Optimizer) -> LambdaLR:
+    """The weights' rate changes after each of the steps in `turns`."""
+    return LambdaLR(optimizer, [lambda done: 0.8 ** sum(done >= turn for turn in turns), lambda done: 1.0])
+
+
+def job(
+    steps: int = 100,
+    width: int = 64,
+    as_module: bool = False,
+    ballast: int = 0,
+    turns: tuple[int, ...] | None = None,
+    eval_every: int = 25,
+) -> Job:
     sizes = [16, *[width] * (BLOCKS - 1), 4]
+    builders = [Counter, *[partial(Block, a, b, ballast) for a, b in pairwise(sizes)]]
     return Job(
-        layers=[Counter, *[partial(Block, a, b) for a, b in pairwise(sizes)]],
+        model=partial(Module, builders) if as_module else None,
+        layers=() if as_module else builders,
         dataset=Examples(EXAMPLES, 1, True),
         eval_dataset=Examples(18, 2, False),
-        eval_every=25,
+        eval_every=eval_every,
         loss=loss,
         optimizer=optimizer,
+        lr_scheduler=None if turns is None else partial(schedule, turns),
         global_batch=BATCH,
         micro_batch=4,
         steps=steps,

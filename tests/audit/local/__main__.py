@@ -13,10 +13,12 @@ import sysconfig
 from functools import partial
 from pathlib import Path
 
+from tests import standin
+
 from . import checker, doctor, recording, timeline
 from .checker.record import load
 from .director import ENDINGS, EPISODES
-from .nodes import NotSetUp
+from .nodes import FEATURES, NotSetUp
 
 VERDICTS = ("every promise held", "BROKEN", "NO VERDICT")
 
@@ -31,6 +33,7 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--seconds", type=float, default=240, help="no episode begins later; the run then goes to its end")
     run.add_argument("--only", choices=[*EPISODES, *ENDINGS], nargs="+", default=[], help="play only these episodes")
     run.add_argument("--slow", action="store_true", help="narrow links and slow builders, for faults within recoveries")
+    run.add_argument("--with", dest="features", choices=FEATURES, nargs="+", default=[], help="see the README")
     run.add_argument("--hosts", type=int, default=6)
     run.add_argument("--deadline", type=float, help="this and the next flags override what the seed chose")
     run.add_argument("--stages", type=int)
@@ -46,10 +49,11 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def audit(flags: argparse.Namespace, seed: int, store: str) -> int:
-    """Records one run, and checks it against the reference that all runs in `flags.out` share."""
-    folder, reference = flags.out.resolve() / f"{seed}-{store}", flags.out.resolve() / "reference"
+    """Records one run, and checks it against the reference, which the runs in `flags.out` share if their jobs agree."""
+    folder = flags.out.resolve() / f"{seed}-{store}"
     folder.mkdir()
-    (folder / "reference").symlink_to("../reference")
+    reference = folder / "reference"
+    reference.mkdir() if "future" in flags.features else reference.symlink_to("../reference")
     config = recording.configure(flags, seed, store)
     print(json.dumps(config), flush=True)
     failed = recording.isolated(partial(recording.record, folder, config, flags.seconds, flags.only))
@@ -57,7 +61,7 @@ def audit(flags: argparse.Namespace, seed: int, store: str) -> int:
     try:
         if failed:
             raise NotSetUp("the recorder failed")
-        recording.reference(reference, max(line["steps"] for line in load(folder) if line["kind"] == "leg"))
+        recording.reference(reference, load(folder))
     except NotSetUp as error:
         print(f"Seed {seed}: no verdict: {error}. See {folder}.")
         return 2
@@ -73,6 +77,8 @@ def run(flags: argparse.Namespace) -> int:
         print(f"{flags.out} exists. Name a new folder, since each commit needs its own reference.", file=sys.stderr)
         return 2
     (flags.out / "reference").mkdir(parents=True)
+    if "cuda" in flags.features:
+        os.environ |= standin.environment()
     statuses = {(seed, store): audit(flags, seed, store) for seed in flags.seeds for store in flags.stores}
     print(*(f"seed {seed} on {store}: {VERDICTS[status]}" for (seed, store), status in statuses.items()), sep="\n")
     return 1 if 1 in statuses.values() else max(statuses.values())

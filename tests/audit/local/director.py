@@ -40,7 +40,9 @@ class Director:
         return self.rng.choice([host for host in free if any(w["host"] == host for w in self.c.workers)] or free)
 
     def enough(self, hosts: list[str]) -> bool:
-        return sum(self.c.config["workers"].get(host, 1) for host in hosts) >= self.c.stages
+        """Whether these hosts can hold a pipeline. A small one needs another."""
+        workers = [host for host in hosts for _ in range(self.c.config["workers"].get(host, 1))]
+        return len(workers) >= max(self.c.stages, 1 + (set(workers) <= set(self.c.config["small"])))
 
     def moment(self) -> None:
         """Half of the faults come while a checkpoint is being written."""

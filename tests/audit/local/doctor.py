@@ -231,7 +231,8 @@ def verify_fails(lines: list[dict], logs: dict) -> None:
 
 def export_mixes_steps(lines: list[dict], logs: dict) -> None:
     first, *_, last = of(lines, "call", what="export", status=0)
-    first["digests"]["3.linear.weight"] = last["digests"]["3.linear.weight"]
+    (name,) = (name for name in first["digests"] if name.endswith("3.linear.weight"))
+    first["digests"][name] = last["digests"][name]
 
 
 def wrong_evaluation(lines: list[dict], logs: dict) -> None:
@@ -312,7 +313,83 @@ def trap_never_springs(lines: list[dict], logs: dict) -> None:
     lines.append({"t": calm(lines)["t"], "kind": "arm", "host": "h0"})
 
 
+def answer(lines: list[dict], what: str, stdout: str, *more: str) -> None:
+    """Adds a command that succeeds just after step 60."""
+    t = calm(lines)["t"]
+    call = {"t": t + 0.02, "kind": "call", "what": what, "began": t + 1e-4, "more": more}
+    lines.append(call | {"status": 0, "stdout": stdout, "stderr": ""})
+
+
+def save_answers_an_old_step(lines: list[dict], logs: dict) -> None:
+    answer(lines, "save", "saved the checkpoint of step 59")
+
+
+def save_answers_before_it_has_saved(lines: list[dict], logs: dict) -> None:
+    answer(lines, "save", "saved the checkpoint of step 100")
+
+
+def kept_checkpoint_is_pruned(lines: list[dict], logs: dict) -> None:
+    answer(lines, "save", "saved the checkpoint of step 60, which is kept for good", "--keep")
+    of(lines, "store")[-1]["kept"] = [step for step in of(lines, "store")[-1]["kept"] if step != 60]
+
+
+def stopped_run_trains_on(lines: list[dict], logs: dict) -> None:
+    answer(lines, "stop", "stopped, with the checkpoint of step 60")
+
+
+def drained_host_stays(lines: list[dict], logs: dict) -> None:
+    answer(lines, "drain", "drained", first_worker(lines)["host"])
+    t = calm(lines)["t"] + 0.1
+    add(lines, calm(lines) | {"t": t}, **events(lines, "layout")[0]["event"] | {"time": t})
+
+
+def drain_costs_a_restore(lines: list[dict], logs: dict) -> None:
+    answer(lines, "drain", "drained", "extra")
+    add(lines, calm(lines) | {"t": calm(lines)["t"] + 0.01}, event="restored", step=60)
+
+
+def evaluate_has_another_loss(lines: list[dict], logs: dict) -> None:
+    event = events(lines, "evaluated")[-1]["event"]
+    answer(lines, "evaluate", json.dumps(event | {"loss": event["loss"] * (1 + 2**-52)}))
+
+
+def evaluate_refuses_the_run_s_future(lines: list[dict], logs: dict) -> None:
+    answer(lines, "evaluate", "")
+    lines[-1].update(status=2, stderr="the sum of lr_scheduler's rates differs")
+    lines.append({"t": of(lines, "leg")[0]["t"], "kind": "turn", "step": 0})
+
+
+def replay_refuses_the_run_s_job(lines: list[dict], logs: dict) -> None:
+    answer(lines, "replay", "")
+    lines[-1] |= {"status": 2, "stderr": "Step 60 differs, but this is not the run's job"}
+
+
+def edit_of_the_past_is_accepted(lines: list[dict], logs: dict) -> None:
+    left = of(lines, "exit", status=0)[0]
+    expected = {"kind": "expect", "promise": "P119", "what": "exit", "pids": [left["pid"]], "statuses": [2]}
+    lines.append(expected | {"t": left["t"] - 1, "since": left["t"] - 1, "limit": 75})
+
+
+def small_host_gets_every_layer(lines: list[dict], logs: dict) -> None:
+    lines[0]["small"] = [first_worker(lines)["host"]]
+    first_worker(lines)["layers"] = list(range(7))
+
+
+def layer_stays_in_one_rack(lines: list[dict], logs: dict) -> None:
+    lines[0]["racks"] = {"h0": "a", "h1": "b", "h2": "b"}
+    workers = [{"host": f"h{n}", "layers": list(range(6 + bool(n)))} for n in range(3)]
+    lines.append({"t": calm(lines)["t"], "kind": "racks", "workers": workers})
+
+
 # What a correct system may do
+
+
+def save_answers_the_present_step(lines: list[dict], logs: dict) -> None:
+    answer(lines, "save", "saved the checkpoint of step 60")
+
+
+def evaluate_has_the_reference_s_loss(lines: list[dict], logs: dict) -> None:
+    answer(lines, "evaluate", json.dumps(events(lines, "evaluated")[-1]["event"]))
 
 
 def unmounted_host_is_turned_away(lines: list[dict], logs: dict) -> None:
@@ -335,6 +412,8 @@ def eviction_waits_for_etcd(lines: list[dict], logs: dict) -> None:
 
 
 ALLOWED = {
+    save_answers_the_present_step: "P115",
+    evaluate_has_the_reference_s_loss: "P118",
     unmounted_host_is_turned_away: "P15",
     host_of_an_earlier_leg_is_turned_away: "P15",
     worker_without_the_store_is_evicted: "P21",
@@ -377,6 +456,18 @@ DOCTORS = {
     starvation_hides_a_late_eviction: "P9 P10",
     current_host_is_turned_away: "P15",
     unmounted_host_has_a_traceback: "P15",
+    save_answers_an_old_step: "P115",
+    save_answers_before_it_has_saved: "P3",
+    kept_checkpoint_is_pruned: "P115",
+    stopped_run_trains_on: "P116",
+    drained_host_stays: "P117",
+    drain_costs_a_restore: "P117",
+    evaluate_has_another_loss: "P118",
+    evaluate_refuses_the_run_s_future: "P118",
+    replay_refuses_the_run_s_job: "P52",
+    edit_of_the_past_is_accepted: "P119",
+    small_host_gets_every_layer: "P120",
+    layer_stays_in_one_rack: "P121",
     machine_is_starved: "starved",
     trap_never_springs: "untested",
 }

@@ -13,11 +13,11 @@ import traceback
 from collections.abc import Callable
 from pathlib import Path
 
-from . import endings  # noqa: F401 (they register themselves)
+from . import endings, operating  # noqa: F401 (they register themselves)
 from .cluster import Cluster
 from .director import ENDINGS, EPISODES, Director, Episode
 from .misbehaviour import S3_ONLY
-from .nodes import JOB, MEMBERS, NotSetUp, now
+from .nodes import JOB, MEMBERS, NotSetUp, job_flags, now
 
 
 def configure(arguments: argparse.Namespace, seed: int, store: str) -> dict:
@@ -46,6 +46,13 @@ def configure(arguments: argparse.Namespace, seed: int, store: str) -> dict:
     )
     flags += rng.choice(([], [], [], [], ["--exchange", "torch"])) + rng.choice(([], [], [], [], [], ["--fan-in", "2"]))
     config["flags"] = flags if arguments.flags is None else flags[:2] + arguments.flags.split()
+    config |= {"features": arguments.features, "racks": {}, "small": []}
+    if "cuda" in arguments.features:
+        config["flags"] += ["--device", "cuda"]
+    if "unequal" in arguments.features:
+        config["flags"] += ["--schedule", "auto"]  # Under others, a small host may have room for no layer.
+        config["racks"] = {f"h{n}": f"rack{n // 2}" for n in range(arguments.hosts)}
+        config["small"] = sorted(rng.sample(list(config["racks"])[2:], arguments.hosts // 2))
     config |= {"slow": arguments.slow, "store": store}  # The store was drawn above only so that old seeds repeat.
     return config | {
         name: value for name in ("deadline", "pace", "stages") if (value := getattr(arguments, name)) is not None
@@ -94,6 +101,7 @@ def play(c: Cluster, seconds: float, only: list[str]) -> None:
     d, seed, end, rate, number = Director(c), c.config["seed"], now() + seconds, 0.0, 0
     done: list[str] = []
     episodes = {name: entry for name, entry in EPISODES.items() if c.s3 or name not in S3_ONLY}
+    episodes = {name: entry for name, entry in episodes.items() if operating.is_possible(name, c.config["features"])}
     while True:
         c.steps += 25 * (1 + int(rate * min(end - now(), 120) * 0.7) // 25) if rate else 75
         c.ended = None
@@ -120,8 +128,12 @@ def play(c: Cluster, seconds: float, only: list[str]) -> None:
             return
 
 
-def reference(folder: Path, steps: int) -> None:
-    """An uninterrupted run in one process. A folder that holds a long enough one is used as it is."""
+def reference(folder: Path, record: list[dict]) -> None:
+    """An uninterrupted run in one process, of the record's last job. One that is long enough is used as it is."""
+    config, steps = record[0], max(line["steps"] for line in record if line["kind"] == "leg")
+    flags = job_flags(config, steps, [line["step"] for line in record if line["kind"] == "turn"])
+    flags += ["--device", "cuda"] * ("cuda" in config["features"])
+    flags += ["--set", "eval_every=1"] * ("orders" in config["features"])  # `evaluate` may be given any step.
     if (folder / "steps").exists() and int((folder / "steps").read_text()) >= steps:
         return
     for name in ("job", "run"):
@@ -129,7 +141,7 @@ def reference(folder: Path, steps: int) -> None:
     (folder / "job").mkdir()
     env = os.environ | {"AUDIT_LOG": str(folder / "job"), "PYTHONDONTWRITEBYTECODE": "1"}
     with (folder / "events.jsonl").open("w") as events:
-        command = ["unbroken", "reference", JOB, "--dir", str(folder / "run"), "--json", "--set", f"steps={steps}"]
+        command = ["unbroken", "reference", JOB, "--dir", str(folder / "run"), "--json", *flags]
         if subprocess.run(command, stdout=events, env=env).returncode:
             raise NotSetUp("the reference failed")
     (folder / "steps").write_text(str(steps))

@@ -174,7 +174,7 @@ def test_a_starved_or_failed_recorder_gives_no_verdict(line: dict, folder: Path)
 
 def test_every_promise_names_checks_that_exist() -> None:
     rows = dict(re.findall(r"^\| P(\d+) \| .* \| (.+) \|$", (TESTS / "audit/PROMISES.md").read_text(), re.MULTILINE))
-    assert list(map(int, rows)) == list(range(1, 70))
+    assert list(map(int, rows)) == list(range(1, 129))
     for checks in rows.values():
         tests, targets = re.findall(r"`([\w/]+\.py)(?:::(\w+))?`", checks), re.findall(r"`make ([\w-]+)`", checks)
         assert tests or targets or checks.startswith("The audit")

@@ -8,7 +8,7 @@ import threading
 import time
 
 from ..recorder.observer import read_tensors
-from .nodes import JOB, Nodes, now
+from .nodes import JOB, Nodes, job_flags, now
 from .store import digest
 
 
@@ -56,22 +56,25 @@ class WatchedNodes(Nodes):
             if (late := time.monotonic() - before - 0.02) > 0.05:
                 self.note("lag", seconds=late)
 
-    def call(self, what: str) -> None:
+    def call(self, what: str, *more: str) -> dict:
+        job = job_flags(self.config, self.steps, self.turns)
         out = self.folder / f"export-{threading.get_ident()}"
         flags = {
             "status": ["--json"],
             "history": ["--examples"],
             "verify": [],
             "export": [str(out)],
-            "replay": ["--job", JOB, "--set", f"steps={self.steps}", "--step", str(max(self.saved, 1))],
-        }[what]
+            "replay": ["--job", JOB, *job, "--step", str(max(self.saved, 1))],
+            "evaluate": [*job, "--json"],
+        }.get(what, [])
+        place = [JOB] * (what == "evaluate") + [self.outside_dir]
         began, result = now(), {}
         try:
             done = subprocess.run(
-                ["unbroken", what, self.outside_dir, *flags],
+                ["unbroken", what, *place, *flags, *more],
                 capture_output=True,
                 text=True,
-                env=self.env | {"AUDIT_TRAPS": "", "AUDIT_LOG": ""},
+                env=self.env | dict.fromkeys(("AUDIT_TRAPS", "AUDIT_LOG"), str(self.folder / "commands")),
                 timeout=120,
             )
             status, stdout, stderr = done.returncode, done.stdout, done.stderr
@@ -98,13 +101,16 @@ class WatchedNodes(Nodes):
             result["evaluated"] = sorted({event["step"] for event in events if event["event"] == "evaluated"})
             self.inspected.update(lines)
             stdout = ""
-        self.note("call", what=what, began=began, status=status, stdout=stdout[-6000:], stderr=stderr[-2000:], **result)
+        result |= {"what": what, "more": more, "began": began, "status": status, "stdout": stdout[-6000:]}
+        self.note("call", stderr=stderr[-2000:], **result)
+        return result
 
     def probe(self) -> None:
         os.nice(-os.nice(0))
         self.wait(lambda: self.saved, 1e9, ever=True)
+        evaluate = ("evaluate",) * ("orders" in self.config["features"])
         while not self.closing:
-            for what in ("status", "history", "status", "verify") * 2 + ("export", "replay"):
+            for what in ("status", "history", "status", "verify") * 2 + ("export", *evaluate, "replay"):
                 if not self.closing:
                     self.call(what)
                     time.sleep(0.4)

@@ -89,7 +89,9 @@ class Checks:
     def voted(self, worker: str, attempt: m.SequenceNumber, balance: int) -> None:
         self._voters[attempt].add(worker)
         self._checksums[attempt] = (self._checksums[attempt] + balance) % 2**64
-        if len(self._voters[attempt]) == len(self.placed[attempt.generation]) and self._checksums[attempt]:
+        # Workers may finish a step in a forecast layout before the coordinator has confirmed it.
+        placed = self.placed.get(attempt.generation) or self._forecasts[attempt.generation].layout.workers
+        if len(self._voters[attempt]) == len(placed) and self._checksums[attempt]:
             self._paths["checksum off: tensors of a corrupt state"] += 1
             if self._run.faults.injected.keys().isdisjoint(CORRUPTING):
                 raise Violation("checksum", "nothing was corrupt, yet other tensors were received than were sent")
@@ -178,6 +180,8 @@ class Checks:
         if not self.timelines.counts(leader, event):
             if isinstance(event, events.Evicted):
                 self.unreported.evicted_while_left_behind(leader, event.worker)
+            elif isinstance(event, events.Warned):
+                self.unreported.warned(event, left_behind=leader)
             return
         match event:
             case events.Stepped():
@@ -197,6 +201,7 @@ class Checks:
                     self.evicted(leader, event)
             case events.LaidOut():
                 self.unreported.laid_out(leader, event)
+                self._losses.laid_out()
             case events.Warned():
                 self.unreported.warned(event)
                 self._paths[f"warning: {_classify(event.message, _WARNINGS)}"] += 1
@@ -246,6 +251,13 @@ class Checks:
             raise Violation("hand-over", f"hosts only left, yet step {self._furthest} was lost")
         self._losses.restored()
         self._paths["restored" if step >= self.saved else "restored while a rival saved"] += 1
+
+    def was_alone(self, host: str, step: int) -> bool:
+        """Whether the host had all holders of a stage, in a layout that may have computed this step."""
+        commands = self._commands.values()
+        ends = [*(command.step for command in commands), step][1:]
+        layouts = (one.layout for one, end in zip(commands, ends, strict=True) if one.step < step <= end)
+        return any({*map(m.host_of, group)} == {host} for layout in layouts for group in layout.replica_groups)
 
     # The store.
 

@@ -20,13 +20,19 @@ class LossCheck:
         self._run = run
         self._layouts: list[Layout] = []
         """The layout of the last step that was reported, and all later ones."""
+        self._in_force: Layout | None = None
+        """The last of those that all its workers have loaded since that step."""
         self._stepped_at: float | None = None
 
     def assigned(self, layout: Layout) -> None:
         self._layouts.append(layout)
 
+    def laid_out(self) -> None:
+        self._in_force = self._layouts[-1]
+
     def stepped(self) -> None:
         self._layouts, self._stepped_at = self._layouts[-1:], self._run.world.now
+        self._in_force = None
 
     def restored(self) -> None:
         since, self._stepped_at = self._stepped_at, None
@@ -34,6 +40,13 @@ class LossCheck:
             return
         workers = {name: self._run.workers[name] for layout in self._layouts for name in layout.workers}
         lost = {worker.host for worker in workers.values() if not worker.running or worker.thawed_at >= since}
-        groups = self._layouts[0].replica_groups
-        if len(lost) == 1 and all(any(workers[name].host not in lost for name in group) for group in groups):
+        lone_hosts = self._lone_hosts(self._layouts[0])
+        if lone_hosts and self._in_force:  # A pool with no room for two copies may move its only ones to other hosts.
+            lone_hosts |= self._lone_hosts(self._in_force)
+        if len(lost) == 1 and not lost & lone_hosts:
             raise Violation("replica", f"a checkpoint was restored, although only {sorted(lost)} was lost")
+
+    def _lone_hosts(self, layout: Layout) -> set[str]:
+        """The hosts that have all holders of some stage."""
+        holders = ({self._run.workers[name].host for name in group} for group in layout.replica_groups)
+        return {host for hosts in holders if len(hosts) == 1 for host in hosts}

@@ -15,6 +15,8 @@ if TYPE_CHECKING:
 
 _STABLE_SECONDS, _STABLE_STEPS = 1.5 * DEADLINE, 12
 """How long a layout must stay: longer than an eviction takes, and than the balancer needs to trust a new speed."""
+_TOLERATED_SHARE = 0.03
+"""A new host that adds no more than this to a step gets a place, as in docs/cluster.md."""
 
 
 class SettlingCheck:
@@ -25,6 +27,7 @@ class SettlingCheck:
         self._run = run
         self._stable_since: dict[int, tuple[float, int]] = {}
         """By generation, the time and number of its first step with nobody missing."""
+        self._slowdowns: dict[tuple[object, ...], float] = {}
 
     def stepped(self, leader: "Leader", step: int) -> None:
         run, command = self._run, leader.machine.command
@@ -52,16 +55,34 @@ class SettlingCheck:
             run.world.note("", "layout settled with everyone in it")
 
     def _has_no_use_for(self, spares: list[str], leader: "Leader") -> bool:
-        """No further stage is allowed, and each has three machines and a worker for every micro-batch already.
+        """Each stage has three machines. The spares would slow the run too much, or no micro-batch is left for them.
 
         The spares must also be heard, be no faster than any member, and have machines that are not in the layout.
         """
         layout, scenario = leader.machine.balancer.layout, self._run.scenario
         micro_batches, most_stages = scenario.shape.micro_batches, scenario.layout_config.max_stages
         is_deepest = layout.stages == (most_stages or scenario.shape.layers)
-        is_full = all(len(g) >= micro_batches and len(set(map(m.machine_of, g))) >= 3 for g in layout.dp_groups)
+        is_full = all(len(group) >= micro_batches for group in layout.dp_groups)
+        is_safe = all(len(set(map(m.machine_of, group))) >= 3 for group in layout.dp_groups)
         is_heard = all(spare in leader.machine.membership.live for spare in spares)
         speeds = {name: worker.speed * worker.speed_factor for name, worker in self._run.workers.items()}
         is_no_faster = max(speeds[spare] for spare in spares) <= min(speeds[member] for member in layout.workers)
         is_elsewhere = set(map(m.machine_of, spares)).isdisjoint(map(m.machine_of, layout.workers))
-        return is_deepest and is_full and is_heard and is_no_faster and is_elsewhere
+        if not (is_safe and is_heard and is_no_faster and is_elsewhere):
+            return False
+        if is_deepest and is_full:
+            return True
+        one_host = [spare for spare in spares if m.host_of(spare) == m.host_of(spares[0])]
+        by_one, by_host, by_all = (self._slowdown(some, leader) for some in (spares[:1], one_host, spares))
+        return min(by_one, by_all) > 0 and (is_full or min(by_host, by_all) > _TOLERATED_SHARE)
+
+    def _slowdown(self, spares: list[str], leader: "Leader") -> float:
+        """The share that they would add to a step, by a search from scratch."""
+        balancer, key = leader.machine.balancer, (leader.machine.command.seq.generation, *spares)
+        if key not in self._slowdowns:
+            held = {w: frozenset(report.state_hashes.digests) for w, report in leader.machine.membership.live.items()}
+            members = [balancer._candidate(worker, held.get(worker, frozenset())) for worker in balancer.layout.workers]
+            others = [balancer._candidate(worker, held[worker]) for worker in spares]
+            present = balancer.planner.predict(balancer.layout, members)
+            self._slowdowns[key] = balancer.planner.plan(members + others).seconds / present - 1
+        return self._slowdowns[key]

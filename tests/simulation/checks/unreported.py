@@ -38,8 +38,8 @@ class UnreportedCheck:
         """For each eviction that is due: when the worker stopped, and when a layout first lacked it."""
         self._paid: set[tuple[Leader, str, float]] = set()
         """The evictions by coordinators that were left behind, each with the time at which its worker stopped."""
-        self._warned_at: dict[str, float] = {}
-        """When a warning last named each worker."""
+        self._warned_at: dict[tuple[Leader | None, str], float] = {}
+        """When a warning last named each worker. That of a coordinator that was left behind counts only for itself."""
         self._excused_until: dict[tuple[Leader, str], float] = {}
         self._had_etcd_at: dict[Leader, float] = defaultdict(float)
         self._had_half_at: dict[Leader, float] = defaultdict(float)
@@ -74,9 +74,9 @@ class UnreportedCheck:
         # A rival that wakes may list a worker whose death another coordinator has reported.
         self._reported -= {name for name in placed if self.reported_dead.get(name, leader) is leader}
 
-    def warned(self, event: events.Warned) -> None:
+    def warned(self, event: events.Warned, left_behind: "Leader | None" = None) -> None:
         if "evictions" in event.message:
-            self._warned_at |= {word.strip(",."): self._run.world.now for word in event.message.split()}
+            self._warned_at |= {(left_behind, word.strip(",.")): self._run.world.now for word in event.message.split()}
 
     def tick(self, leader: "Leader") -> None:
         now = leader.awake - leader.eviction_check.lost_time
@@ -95,7 +95,7 @@ class UnreportedCheck:
                 continue
             if now > self._excused_until.get((leader, name), 0.0):
                 raise Violation("unreported", f"{name} has long been stopped and left out, and nobody has evicted it")
-            if self._warned_at.get(name, -1.0) < stopped:
+            if max(self._warned_at.get((one, name), -1.0) for one in (None, leader)) < stopped:
                 raise Violation("unreported", f"{name} has long been stopped and left out, and no warning names it")
 
     def _head_count(self, leader: "Leader") -> tuple[int, int]:

@@ -11,7 +11,6 @@ from unbroken import events
 from unbroken.agent.following import routes
 from unbroken.agent.following.connections import AgentConnections
 from unbroken.comm import messages as m
-from unbroken.coordinator import relays
 from unbroken.coordinator.membership import Membership
 from unbroken.coordinator.rendezvous import FEW_HOSTS
 
@@ -100,12 +99,11 @@ def test_few_hosts_keep_the_whole_table_of_sightings() -> None:
     assert sum(host.watcher.is_appointed for host in keepers) == 3
 
 
-def test_the_first_relays_may_all_be_lost_once_half_have_been_exchanged(monkeypatch: pytest.MonkeyPatch) -> None:
+def test_the_first_relays_may_all_be_lost_soon_after_the_start() -> None:
     """They are the first hosts to arrive, which may well be one rack."""
     crowd = _training()
     rack = [host for host in crowd.run.hosts if host.connections.relaying]
-    monkeypatch.setattr(relays, "_EXCHANGE", 0.5)
-    crowd.wait(4 * DEADLINE)
+    crowd.wait(6 * DEADLINE)
     crowd.lose(rack)
     crowd.wait(2 * DEADLINE)
     assert crowd.evicted() == {f"{host.name}-0-0" for host in rack} and len(crowd.run.leaders) == 1

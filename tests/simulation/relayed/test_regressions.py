@@ -210,3 +210,34 @@ def test_a_frozen_worker_s_first_report_to_a_successor_lies_behind_a_cut(seed: i
     script.wait(0.6 * DEADLINE)
     heal()
     script.until(lambda: worker.name in script.evicted(), within=0.4 * DEADLINE)
+
+
+@pytest.mark.parametrize("seed", JITTERS)
+def test_a_host_tells_its_own_coordinator_of_its_frozen_worker(seed: int) -> None:
+    """Seed 6000002260. The host used a relay, so it keeps no whole table, and all who did are gone."""
+    script = with_relays(seed, steps=400)
+    script.declare("freeze_worker", "power_loss")
+    _, leaf = relay_and_leaf(script)
+    (worker,) = leaf.workers
+    worker.freeze()
+    script.wait(0.35 * DEADLINE)
+    for host in script.run.hosts:
+        if host is not leaf:
+            host.kill()
+    script.until(lambda: worker.name in script.evicted(), within=DEADLINE)
+
+
+@pytest.mark.parametrize("seed", JITTERS)
+def test_a_successor_that_soon_loses_etcd_spares_the_hosts_behind_frozen_relays(seed: int) -> None:
+    """Seed 6000001540. Those hosts have had no reason yet to look it up."""
+    script = with_relays(seed, steps=400)
+    script.declare("lose_relay_and_coordinator", "etcd_away")
+    relays = [host for host in script.run.hosts if host.connections.relaying]
+    for relay in relays:
+        relay.thread.freeze()
+    script.leader.kill()
+    script.elect(script.run.hosts[0])
+    script.wait(0.25 * DEADLINE)
+    script.cut(["etcd"], [host.name for host in script.run.hosts])
+    script.wait(DEADLINE)
+    assert not script.evicted()

@@ -144,7 +144,8 @@ class AgentConnections:
             self._sightings_sent = (self.coordinator, self.route), now
             return heartbeat
         evicted = (event.worker for event in heartbeat.sightings.unwritten)
-        return msgspec.structs.replace(heartbeat, sightings=self.watcher.table.excerpt(self.watcher.now, evicted))
+        excerpt = self.watcher.table.excerpt(heartbeat.sightings.time, evicted)
+        return msgspec.structs.replace(heartbeat, sightings=excerpt)
 
     def _shorten(self, heartbeat: m.HostHeartbeat, addresses: list[str], now: float) -> m.ToCoordinator:
         """A relay passes short heartbeats on as one list, which costs the coordinator almost nothing."""

@@ -149,12 +149,16 @@ class RouteSelector:
     def review(self, now: float, silence: float) -> bool:
         """For a host of a large run that has no direct route. Returns whether it may dial the coordinator now."""
         states = (state for relay in self._states if (state := self._state(relay, now)))
-        if not self.stranded(silence) or any(state.lag < _HOPELESS * self._deadline for state in states):
+        is_stranded = self.stranded(silence)
+        is_unserved = is_stranded and all(state.lag >= _HOPELESS * self._deadline for state in states)
+        # A host's last live relay may be cut off from the coordinator. Only another relay can show that.
+        needs_more = is_unserved or (is_stranded and sum(bool(self._state(relay, now)) for relay in self.relays) < 2)
+        if needs_more and len(self.relays) < min(_LAST_RESORTS, len(self.known.relays)):
+            self.relays = tuple(dict.fromkeys(self.relays + _ranked(self.known.relays, self._host)))[:_LAST_RESORTS]
+        if not is_unserved:
             self._unserved_since = math.inf
             return False
         self._unserved_since = min(self._unserved_since, now)
-        if len(self.relays) < min(_LAST_RESORTS, len(self.known.relays)):
-            self.relays = tuple(dict.fromkeys(self.relays + _ranked(self.known.relays, self._host)))[:_LAST_RESORTS]
         turns = math.ceil(self.known.turns / _MEMBERS_TURNS)
         return _has_turn(turns, self._jitter, (now - self._unserved_since) / self._deadline)
 

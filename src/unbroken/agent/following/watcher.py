@@ -9,7 +9,7 @@ If most hosts or all watchers are lost, those that are left ask etcd in place of
 """
 
 import math
-from collections.abc import Mapping, Set
+from collections.abc import Callable, Mapping, Set
 
 from msgspec.structs import replace
 
@@ -63,6 +63,8 @@ class Watcher:
         self.lacks_etcd = False
         """Whether the coordinator has said that it does."""
         self.now = 0.0
+        self.read_clock: Callable[[], float] = lambda: self.now
+        """For dating copies of the table. A message may have come long after `tick`: see sightings.py."""
         self._host, self._deadline, self._wall = host, deadline, 0.0
         self._attention, self._wakefulness = Attention(deadline), Attention(deadline)
         self._own_silences: dict[str, float] = {}
@@ -70,6 +72,8 @@ class Watcher:
         self._evictions: list[Evicted] = []
         self._coordinator = m.Stamp(0, 0.0)
         """The coordinator that was last heard, and what its clock showed."""
+        self._clock_offset = 0.0
+        """The coordinator's clock is at least so far ahead of this host's."""
         self._heard_at = self._spoken_for_at = self._appointed_at = -math.inf
         self._needs_roll_calls = self._is_whole = False
         self._refreshed_at = self._blind_at = -math.inf
@@ -135,12 +139,20 @@ class Watcher:
         """The heartbeat of a host that `is_lost` may reach a coordinator that knows nothing yet."""
         heartbeat = replace(heartbeat, sent=self.now, pulse=self.pulse, watcher_address=address)
         is_due = is_lost or self._news_at > self._told_at
-        if not ((self._is_whole or self.table.unwritten) and is_due):
+        if not (is_due and (self._is_whole or self.table.unwritten or self._note_stalled_workers())):
             return heartbeat
-        generation, time = self._coordinator
-        stamp = m.Stamp(generation, time + self.now - self._heard_at)
+        now = self.read_clock()
+        stamp = m.Stamp(self._coordinator.generation, now + self._clock_offset)
         heartbeat = replace(heartbeat, stamp=stamp, watchers=self.watchers, has_excerpt=not self._is_whole)
-        return replace(heartbeat, sightings=self.table.copy(self.now))
+        return replace(heartbeat, sightings=self.table.copy(now))
+
+    def _note_stalled_workers(self) -> bool:
+        """Whether a worker of this host has stalled. All other hosts that knew of it may be gone."""
+        own = {worker: silence for worker, silence in self._own_silences.items() if worker in self.table.present}
+        if has_stalled := any(silence > _MISSING * self._deadline for silence in own.values()):
+            for worker, silence in own.items():
+                self.table.see(worker, self.now - silence)
+        return has_stalled
 
     def hear_coordinator(self, batch: m.EventBatch) -> None:
         """Only an answer to a heartbeat shows that the coordinator is in touch. It may be sending, and hear nothing."""
@@ -149,6 +161,7 @@ class Watcher:
             if generation != self._coordinator.generation:
                 self._news_at = self.now
             self._coordinator, self._heard_at = m.Stamp(generation, batch.time), self.now
+            self._clock_offset = batch.time - self.read_clock()
             self._told_at = self.now if batch.echo is None else batch.echo
             self._led_elsewhere.clear()
         if batch.watch and generation == self._coordinator.generation:
@@ -274,7 +287,8 @@ class Watcher:
         """Only another watcher can have later sightings, but any host may know of an eviction."""
         known = {event.worker for event in call.missing.unwritten if self._has_ended_with(event)}
         asked = call.missing.workers.keys() - known
-        return self.table.excerpt(self.now, sorted(asked if self.is_appointed else asked & self.table.gone.keys()))
+        workers = asked if self.is_appointed else asked & self.table.gone.keys()
+        return self.table.excerpt(self.read_clock(), sorted(workers))
 
     def _has_ended_with(self, eviction: Evicted) -> bool:
         """Whether that eviction is the last that this host knows of its worker."""

@@ -60,8 +60,8 @@ class Balancer:
         self.layout: Layout | None = None
         """The last layout that was in force, under this coordinator or an earlier one."""
         self.profile, self.planner = config.profile, Planner(config.profile, config.layout_config)
-        self._first_speeds = FirstSpeeds(config.speeds, membership)
-        self.speeds = Speeds(config.profile, config.deadline, self._first_speeds.of)
+        self.first_speeds = FirstSpeeds(config.speeds, membership)
+        self.speeds = Speeds(config.profile, config.deadline, self.first_speeds.of)
         self.step_seconds = 0.0
         self.proposal: Layout | None = None
         """The layout to switch to at the next quiesce."""
@@ -104,10 +104,24 @@ class Balancer:
         assert self.layout is not None
         return self._trial.bequest(self.layout, self.proposal, self._promise)
 
+    @property
+    def measured_costs(self) -> m.MeasuredCosts | None:
+        if not self._calibration.done:
+            return None
+        return m.MeasuredCosts(tuple(layer.seconds for layer in self.profile.layers), self._link)
+
+    def percent_speeds(self) -> tuple[int, ...]:
+        """For `Work.speeds`."""
+        assert self.layout is not None
+        return tuple(max(round(100 * self.speeds.of(worker)), 1) for worker in self.layout.workers)
+
     def inherit(self, layout: Layout, decision: m.Decision | None) -> None:
         """Takes an earlier coordinator's last layout and decision."""
         self.layout = layout
         self._trial.inherit(decision.on_trial if decision else None, layout)
+        if decision and decision.costs:
+            self._link = decision.costs.link
+            self._plan_with(self._calibration.adopt(decision.costs.layer_seconds))
 
     def usable(self, workers: Iterable[str]) -> list[str]:
         """The `workers`, if they are enough for a pipeline. Empty otherwise."""
@@ -217,7 +231,7 @@ class Balancer:
 
     def _plan_with(self, profile: JobProfile) -> None:
         """Takes corrected layer times. The speeds were judged by the wrong ones, so they are measured anew."""
-        self.profile, self.speeds = profile, Speeds(profile, self._config.deadline, self._first_speeds.of)
+        self.profile, self.speeds = profile, Speeds(profile, self._config.deadline, self.first_speeds.of)
         self._plan_anew()
 
     def _plan_anew(self) -> None:

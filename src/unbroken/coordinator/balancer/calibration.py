@@ -3,7 +3,7 @@
 import math
 import statistics
 from collections import defaultdict
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 
 import msgspec
 
@@ -65,6 +65,13 @@ class Calibration:
         factors = self._factors(1.0 if local else _BLAME_ON_LAYERS)
         layers = (layer.scaled(math.exp(factors[layer])) for layer in self._profile.layers)
         self._errors.clear()
+        return msgspec.structs.replace(self._profile, layers=tuple(layers))
+
+    def adopt(self, layer_seconds: Sequence[float]) -> JobProfile:
+        """Takes an earlier coordinator's result, in place of a calibration that would discard the speeds again."""
+        self.done = True
+        pairs = zip(self._profile.layers, layer_seconds, strict=True)
+        layers = (layer.scaled(seconds / layer.seconds) if layer.seconds else layer for layer, seconds in pairs)
         return msgspec.structs.replace(self._profile, layers=tuple(layers))
 
     def _factors(self, blame_on_layers: float) -> dict[LayerProfile, float]:

@@ -17,9 +17,13 @@ class FirstSpeeds:
     def __init__(self, remembered: Mapping[str, Sequence[float]], membership: Membership) -> None:
         """`remembered` has the speeds of each host's workers, from before the run lost all its processes."""
         self._remembered, self._membership = remembered, membership
+        self.inherited: dict[str, float] = {}
+        """By worker, an earlier coordinator's estimate."""
         self._by_machine: dict[str, float] = {}
 
     def of(self, worker: str) -> float:
+        if worker in self.inherited:
+            return max(self.inherited[worker], _SLOWEST)
         if (report := self._membership.live.get(worker)) is None:
             return 1.0
         remembered = self._remembered.get(report.peer.host)

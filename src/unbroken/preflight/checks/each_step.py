@@ -33,8 +33,8 @@ _ADD_NO_LOSS = ("torch", "transformers", "peft", "unbroken")
 def check_pass(model: Model, done: FinishedPass) -> None:
     """Call it while the layer's parameters have no gradients."""
     classes = set(map(function_of, custom_nodes(done.outputs)))
-    kind = done.layer, done.hooks, frozenset(one.__qualname__ for one in classes)
-    if kind in model.cleared_passes and not done.is_sample:
+    own, kind = model.layer_states[str(done.layer)], (done.hooks, frozenset(one.__qualname__ for one in classes))
+    if kind in own.cleared_passes and not done.is_sample:
         return
     is_reader = done.is_sample and done.layer in model.step_readers
     functions = [one for one in classes if one.__module__.partition(".")[0] not in _ADD_NO_LOSS]
@@ -42,8 +42,8 @@ def check_pass(model: Model, done: FinishedPass) -> None:
     named = model.layers[done.layer].named_parameters(prefix=str(done.layer)) if is_reader else ()
     hooked = {name: parameter for name, parameter in named if parameter.requires_grad and has_hook(parameter)}
     trial = partial(refuse_injected, model, done.layer, done.inputs, done.step, (done.step, done.micro_batch))
-    acting, is_in_doubt = set[str](), kind in model.doubtful_passes
-    if not (kind in model.cleared_passes or is_in_doubt) and (done.hooks or functions or _has_reentrant(classes)):
+    acting, is_in_doubt = set[str](), kind in own.doubtful_passes
+    if not (kind in own.cleared_passes or is_in_doubt) and (done.hooks or functions or _has_reentrant(classes)):
         code = PassCode(lambda: acting.update(_acting_hooks(model, done, hooked)))
         hides_code = _has_reentrant(classes) and not code.mentions.isdisjoint({"register_hook", "apply"})
         is_in_doubt = hides_code or may_add_a_gradient(code)
@@ -53,10 +53,10 @@ def check_pass(model: Model, done: FinishedPass) -> None:
     for name in sorted(acting - {""}):
         refuse_unless_linear(model, done.layer, name, hooked[name], [done.step])
     if is_in_doubt or has_idle_loss:
-        model.cleared_passes.discard(kind)
-        model.doubtful_passes.add(kind)
+        own.cleared_passes.discard(kind)
+        own.doubtful_passes.add(kind)
     else:
-        model.cleared_passes.add(kind)
+        own.cleared_passes.add(kind)
 
 
 def _has_reentrant(classes: set[Any]) -> bool:

@@ -98,7 +98,7 @@ class Recomputer:
         return difference
 
     def drop_layers(self) -> None:
-        self._model.keep(())
+        self._keep(())
 
     def forward(self, sample: PassSample, tensors: Named) -> Tensors:
         """Runs only the sample's forward pass, on a newly built layer, and returns the outputs."""
@@ -226,6 +226,12 @@ class Recomputer:
         """Repeats the update in a model of its own, so that the optimizer is as new as after a resume."""
         model = Model(self._model.job, self._model.calls, self._model.device)
         model.sparse_dims = self._profile.sparse_dims
+        try:
+            return self._compare_update(model, sample, tensors)
+        finally:
+            model.keep(())
+
+    def _compare_update(self, model: Model, sample: UpdateSample, tensors: Named) -> str:
         model.build(int(sample.layer_state.partition(".")[0]), at_start=False)
         layer_state = model.layer_states[sample.layer_state]
         layer_state.load(_state({name: tensor for name, tensor in tensors.items() if not name.startswith("sum ")}))
@@ -252,10 +258,14 @@ class Recomputer:
         held = sum(weight.nbytes for i in others for weight in self._model.layers[i].parameters())  # Frozen ones too.
         fits = held + self._profile.layers[index].cost.gradient <= self._memory
         fits &= len(others) < _MOST_CACHED
-        self._model.keep([str(i) for i in others if fits or i in beside])
+        self._keep([i for i in others if fits or i in beside])
         with ties_as_built(self._model.layer_states.values()):
             self._model.build(index, at_start=False)
         self._shared[index] = SharedState(self._model.layers[index], self._model.job.layers[index])
+
+    def _keep(self, layers: Collection[int]) -> None:
+        self._shared = {index: shared for index, shared in self._shared.items() if index in layers}
+        self._model.keep([str(index) for index in layers])
 
 
 def _state(tensors: Named) -> State:

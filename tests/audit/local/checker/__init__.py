@@ -33,6 +33,7 @@ class Check(Answers, Recovery, Evictions, Liveness, Commands):
     def run(self) -> "Check":
         for name in (
             "events",
+            "racks",
             "updates",
             "examples",
             "store",

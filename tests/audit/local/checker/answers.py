@@ -3,7 +3,7 @@
 import json
 import math
 
-from .record import BATCH, EXAMPLES, LAYERS, MICRO_BATCH, SLACK, Record
+from .record import BATCH, EXAMPLES, HEAVY_LAYERS, LAYERS, MICRO_BATCH, SLACK, Record, layers_in_one_rack
 
 FIELDS = {
     "started": "etcd from_step",
@@ -71,12 +71,19 @@ class Answers(Record):
             ]:
                 self.broken("P45", line["t"], f"a layout is not a whole pipeline: {[w['layers'] for w in workers]}")
             for w in workers:
+                if w["host"] in self.config.get("small", ()) and set(w["layers"]) >= HEAVY_LAYERS:
+                    self.broken("P120", line["t"], f"{w['id']} lacks the memory for its layers, {w['layers']}")
                 if self.gone.get(w["id"], math.inf) < event["time"] - self.d - SLACK:
                     self.broken(
                         "P45",
                         line["t"],
                         f"a layout lists {w['id']}, {event['time'] - self.gone[w['id']]:.1f} s after its death",
                     )
+
+    def check_racks(self) -> None:
+        for line in self.of["racks"]:
+            if layers := layers_in_one_rack(line["workers"], self.config["racks"]):
+                self.broken("P121", line["t"], f"long after the last fault, layers {layers} are held in only one rack")
 
     def check_updates(self) -> None:
         """Whatever any worker ever applied, even on the losing side of a split, must give the reference's tensors."""

@@ -2,17 +2,21 @@
 
 import json
 import math
+import re
 from bisect import bisect_left
 from collections import Counter, defaultdict
 from itertools import accumulate, pairwise
 from pathlib import Path
 
 EXAMPLES, BATCH, MICRO_BATCH, LAYERS, EVAL_EVERY = 203, 24, 4, 7, 25  # As in jobs/counter.py.
+HEAVY_LAYERS = {2, 3, 4, 5, 6}  # Together they do not fit on a small host.
 SLACK = 0.15  # Seconds that an `evicted` may take to reach the recorder. Measured starvation is added.
 STARVED = 0.5  # The most starvation that is added. A run that had more says nothing about times.
 ELECTION = 2.0  # Seconds that etcd may take to elect a leader once it has a quorum again, with its default timeouts.
-TIMELESS = {"P1", "P3", "P6", "P7", "P8", "P13", "P50", "P51", "P68"}  # No starvation excuses these.
-IN_DOUBT = dict.fromkeys(("P1", "P3", "P6", "P7", "P51"), 0) | dict.fromkeys(("P46", "P47", "P48", "P50", "P52"), 12)
+TIMELESS = {"P1", "P3", "P6", "P7", "P8", "P13", "P50", "P51", "P68", "P118"}  # No starvation excuses these.
+IN_DOUBT = dict.fromkeys(("P1", "P3", "P6", "P7", "P51"), 0) | dict.fromkeys(
+    ("P46", "P47", "P48", "P50", "P52", "P118"), 12
+)
 """Not judged while a host's wrong gradients or a damaged file stand, nor for so many seconds after, in which a call may
 still be running.
 """
@@ -36,6 +40,16 @@ def progress(steps: list[dict], top: int) -> tuple[bool, float]:
     """
     repeated = {event["step"]: min(event["seconds"], 1) for event in steps if event["step"] <= top}
     return len({event["step"] for event in steps if event["step"] > top}) >= 3, sum(repeated.values())
+
+
+def layers_in_one_rack(workers: list[dict], racks: dict[str, str]) -> list[int]:
+    return [n for n in range(LAYERS) if len({racks.get(w["host"]) for w in workers if n in w["layers"]}) < 2]
+
+
+def step_answered(call: dict) -> int:
+    """The step of the checkpoint that a `save` or a `stop` has confirmed, or 0."""
+    found = re.search(r"checkpoint of step (\d+)", call["stdout"])
+    return int(found[1]) if found and call["what"] in ("save", "stop") and call["status"] == 0 else 0
 
 
 class Reference:
@@ -101,7 +115,8 @@ class Record:
         self.tops = list(accumulate((line["event"]["step"] for line in self.of["step"]), max))
         self.floors = [(0.0, 0)]  # From each time on, the oldest step that the run may still go back to.
         rewound = 0.0
-        for line in sorted(self.of["saved"] + self.of["rewind"], key=lambda line: line["t"]):
+        answers = [call | {"event": {"time": call["began"], "step": step_answered(call)}} for call in self.of["call"]]
+        for line in sorted(self.of["saved"] + answers + self.of["rewind"], key=lambda line: line["t"]):
             if line["kind"] == "rewind":
                 rewound = line["t"]
                 self.floors.append((line["t"], line["step"]))

@@ -1,5 +1,6 @@
 """The checker process, which recomputes the workers' samples. It loads the job afresh, as a resumed worker does."""
 
+import gc
 import os
 import socket
 import time
@@ -61,6 +62,7 @@ def check_samples(
                 except UnbrokenError as error:
                     host.send(encode(Unchecked(f"the job cannot be loaded again. {error}"[:2000])))
                     return
+                gc.freeze()  # So that a collection of dropped layers skips the job's data and libraries.
                 model.device.recycle_memory(True)
                 model.on_data_away = lambda _: host.sendall(encode(AwaitsData()))
                 recomputer, loading = Recomputer(model, profile, memory), _unqueued_seconds() - began

@@ -3,7 +3,6 @@
 The weights and the optimizer's state are taken. As in any fork, the settings and the schedule are the job's.
 """
 
-import gc
 import random
 import sys
 import time
@@ -98,7 +97,6 @@ class DcpImport:
 
     def _build(self, layer: int) -> nn.Module:
         self.model.keep(())
-        gc.collect()  # An optimizer and its scheduler refer to each other.
         self.model.build(layer, at_start=True)
         return self.model.layers[layer]
 

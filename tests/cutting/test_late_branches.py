@@ -1,0 +1,112 @@
+"""What `forward` first does after step 1 has had no comparison in the preflight. It is right, or stops the run."""
+
+from collections.abc import Callable
+
+import pytest
+import torch
+from torch import Tensor
+
+from tests.cutting.test_refusals import job_with
+from tests.cutting.test_styles import cut, initial_state, plain_loop, whole_model
+from tests.jobs.modules import WIDTH, Base, Block
+from tests.support import inprocess
+from unbroken import current_step
+from unbroken.errors import UnbrokenError
+
+
+class OwnGenerator(Base):
+    def body(self, x: Tensor) -> Tensor:
+        generator = torch.Generator().manual_seed(current_step())
+        for block in self.blocks:
+            if current_step() > 1:
+                x = x + torch.randn(x.shape, generator=generator) * torch.bernoulli(x.sigmoid(), generator=generator)
+            x = block(x)
+        return x
+
+
+def test_a_generator_of_the_forward_s_own_goes_on_from_layer_to_layer() -> None:
+    layered = cut(job := job_with(OwnGenerator))
+    expected = plain_loop(job, whole_model(job, initial_state(layered)))
+    curve, _ = inprocess.train(layered)
+    torch.testing.assert_close([point[:2] for point in curve], expected, rtol=1e-5, atol=1e-5)
+
+
+class Mixes(Base):
+    def body(self, x: Tensor) -> Tensor:
+        share = torch.distributions.Beta(1.0, 1.0).sample() if current_step() > 1 else torch.ones(())
+        before = x.detach().sum() * 0 + share
+        x = super().body(x * share)
+        assert before == share, "The last layer has drawn another number than the first."
+        return x
+
+
+def test_all_layers_see_one_sample_of_a_beta_distribution() -> None:
+    job = cut(job_with(Mixes))
+    curve, _ = inprocess.train(job)
+    assert len(curve) == job.steps > 1
+
+
+def doing(late: Callable[[Tensor], Tensor]) -> type[Base]:
+    class Late(Base):
+        def body(self, x: Tensor) -> Tensor:
+            factor = late(x) if current_step() > 1 else 1
+            return super().body(x) * factor
+
+    return Late
+
+
+@torch.jit.script
+def scripted(x: Tensor) -> Tensor:
+    return x > 0
+
+
+@pytest.mark.parametrize(
+    ("late", "reason"),
+    [
+        (scripted, "through TorchScript"),
+        (torch.vmap(lambda row: row > 0), "through TorchScript"),
+        (lambda x: torch.nn.init.kaiming_uniform_(torch.empty(2, 2)).sum(), "in a way that cannot be seen"),
+        (lambda x: torch.manual_seed(0) and torch.rand(()), "seeds a global generator"),
+    ],
+    ids=["script", "vmap", "draw", "seed"],
+)
+def test_what_later_layers_cannot_repeat_stops_the_run(late: Callable[[Tensor], Tensor], reason: str) -> None:
+    job = cut(job_with(doing(late)))
+    with pytest.raises(UnbrokenError, match=reason):
+        inprocess.train(job)
+
+
+class SharesAMask(Base):
+    class Inner(Block):
+        def forward(self, x: Tensor) -> Tensor:
+            return super().forward(x * self.owner[0].mask if current_step() > 1 else x)
+
+    def __init__(self) -> None:
+        super().__init__(self.Inner)
+        self.register_buffer("mask", torch.ones(WIDTH, dtype=torch.bool))
+        for block in self.blocks:
+            block.owner = [self]
+
+
+def test_a_block_cannot_read_the_stand_in_of_another_layer_s_mask() -> None:
+    job = cut(job_with(SharesAMask))
+    with pytest.raises(UnbrokenError, match="uses mask in a block"):
+        inprocess.train(job)
+
+
+class SharesARouter(Base):
+    class Inner(Block):
+        def forward(self, x: Tensor) -> Tensor:
+            return super().forward(x * self.owner[0].router(x).argmax(-1, keepdim=True) if current_step() > 1 else x)
+
+    def __init__(self) -> None:
+        super().__init__(self.Inner)
+        self.router = torch.nn.Linear(WIDTH, 3)
+        for block in self.blocks:
+            block.owner = [self]
+
+
+def test_a_block_cannot_choose_by_the_stand_in_of_another_layer_s_weight() -> None:
+    job = cut(job_with(SharesARouter))
+    with pytest.raises(UnbrokenError, match=r"uses router\.\w+ in a block"):
+        inprocess.train(job)
