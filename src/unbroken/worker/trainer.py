@@ -1,6 +1,5 @@
 """The training thread: it runs the tasks that protocol.py derives from the coordinator's commands, one at a time."""
 
-import time
 from collections import deque
 from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, nullcontext, suppress
@@ -18,6 +17,7 @@ from unbroken.comm.backend import Backend, ZeroMQBackend
 from unbroken.comm.distributed.group import GroupFailed
 from unbroken.comm.frames import Malformed
 from unbroken.comm.settings import Settings
+from unbroken.comm.system import REAL_SYSTEM, System
 from unbroken.comm.transport import Abandoned, Transport
 from unbroken.data.watch import DataWatch
 from unbroken.errors import CallRaised, Damaged, UnbrokenError
@@ -66,10 +66,11 @@ class Trainer:
     writer: Writer
     spot_checks: SpotChecks
     runtime: type[StageRuntime] = StageRuntime
+    system: System = REAL_SYSTEM
 
     def __post_init__(self) -> None:
         self.trace = Trace()
-        self.earlier_state = EarlierState(self.settings.deadline, self.settings.host_memory // 2)
+        self.earlier_state = EarlierState(self.settings.deadline, self.settings.host_memory // 2, self.system)
         self.data = DataWatch()
         """A real worker replaces it with one that has begun."""
         self.stage: StageRuntime | None = None
@@ -196,10 +197,10 @@ class Trainer:
         with self.trace("save") if self.writer.reads_the_state else nullcontext():
             self.writer.stop_copying()
         with self._with_earlier_state(decision.keeps_earlier):
-            began = time.monotonic()
+            began = self.system.monotonic()
             with suppress(StopIteration):
                 step.send(decision)
-            self._update_seconds = time.monotonic() - began
+            self._update_seconds = self.system.monotonic() - began
         number, intervals = decision.result.step, self.trace.take()
         if number in self.settings.trace:
             self.writer.record_trace(StepTrace(number, self.transport.me, self._stage_index, intervals))
