@@ -11,7 +11,7 @@ BACKGROUND ?= $(shell echo $$(( $$(nproc) * 3 / 8 )))
 SUITE := $(BIN)/pytest -n $$(( $(JOBS) + $(BACKGROUND) )) --background $(BACKGROUND)
 QUICK := $(BIN)/pytest -n $$(nproc) --quick -q
 
-.PHONY: setup audit rehearse demo bench report bench-setup cluster-bundle storm storm-scale simulate fuzz platforms slurm test suite quick record test-cuda network-tools lint format
+.PHONY: setup audit rehearse demo bench report bench-setup cluster-bundle storm storm-scale simulate fuzz platforms slurm test suite quick shuffled record test-cuda network-tools lint format
 
 setup: $(READY)
 
@@ -77,6 +77,7 @@ simulate: $(READY)
 	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 3000 --first 47000000000
 	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 1000 --first 48000000000
 	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 2000 --first 60000000000
+	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 500 --first 60500000000
 
 # As root, with iproute2 and nftables. Each seed takes about 6 minutes on each store: see tests/audit/README.md.
 audit: $(READY)
@@ -115,6 +116,14 @@ suite: $(READY) network-tools
 
 quick: $(READY)
 	$(QUICK)
+
+# The simulation's tests and the quick ones, in three new orders. ORDERS="1 2" repeats those that a run has printed.
+ORDERS ?= $(shell shuf -i 1-999999 -n 3)
+shuffled: $(READY)
+	set -e; for seed in $(ORDERS); do \
+		$(BIN)/pytest -n $$(nproc) -q --shuffle $$seed tests/simulation; \
+		$(QUICK) --shuffle $$seed; \
+	done
 
 # Measures all tests anew. The quick run then finds those that only seemed quick, since another test had filled a cache.
 record: $(READY) network-tools

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import subprocess
 import sys
 import time
@@ -109,3 +110,32 @@ def test_the_profile_has_the_declared_times(tmp_path: Path) -> None:
     """Each of four workers has one micro-batch, which takes 4 x (1 + 2) s, and 0.5 s more at each end."""
     env = {"TRAPS": str(tmp_path), "DECLARED_TIMES": json.dumps(PassTimes(forward=1, backward=2, deferred=1, load=0.5))}
     assert "against an ideal of 13 s" in unbroken("plan", JOB, "--workers", 4, env=env).output
+
+
+LEAKING = """
+import os, random
+import pytest
+from tests.simulation import coordinator, scenario
+from tests.simulation.arithmetic import Shape, reference
+from unbroken.plan.layout import LayoutConfig
+
+FOLDER, SHAPE = os.getcwd(), Shape(4, False, 6)
+
+@pytest.mark.parametrize("number", range(8))
+def test_finds_nothing_and_leaves_much(number, tmp_path):
+    shared = coordinator._planner(SHAPE, LayoutConfig()), reference(SHAPE), scenario.costs_of(SHAPE)
+    assert not any(hasattr(one, "is_used") for one in shared)
+    assert "LEFT" not in os.environ and os.getcwd() == FOLDER and random.random() == random.Random(0).random()
+    for one in shared:
+        one.is_used = True
+    os.environ["LEFT"] = "behind"
+    os.chdir(tmp_path)
+"""
+
+
+def test_no_test_finds_what_another_has_left_and_a_seed_decides_their_order(tmp_path: Path) -> None:
+    (tmp_path / "test_cases.py").write_text(LEAKING)
+    outputs = [pytest_in(tmp_path, "-rp", "--shuffle", seed) for seed in ("1", "1", "2")]
+    first, again, other = (re.findall(r"PASSED .*\[(\d)\]", output) for output in outputs)
+    assert sorted(first) == sorted(other) == list("01234567") and first == again != other
+    assert "--shuffle 2" in outputs[2]

@@ -1,10 +1,20 @@
 from collections.abc import Callable
+from pathlib import Path
 
 import pytest
 
 from tests.simulation.script import Script
 from unbroken import events
 from unbroken.plan.costs import Costs
+
+_HANG_SECONDS = 1800
+
+
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    """A stall of the system shows in simulated time. The real time only says how long a test has waited for a core."""
+    for item in items:
+        if item.path.is_relative_to(Path(__file__).parent):
+            item.add_marker(pytest.mark.timeout(_HANG_SECONDS))
 
 
 @pytest.fixture

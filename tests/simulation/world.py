@@ -2,6 +2,7 @@
 
 import heapq
 import random
+import time
 from collections import Counter
 from collections.abc import Callable
 from typing import Any
@@ -10,6 +11,8 @@ from greenlet import getcurrent, greenlet
 
 DEADLINE = 5.0
 """The `--deadline` of every simulated run, in seconds."""
+_FIRST_DATE = 1.8e9
+"""What `time.time` gives when a run begins."""
 
 
 class Violation(AssertionError):
@@ -44,10 +47,15 @@ class World:
         heapq.heappush(self._queue, (self.now + seconds, self.events, process, call, arguments))
 
     def advance(self) -> None:
-        """Makes the next scheduled call."""
+        """Makes the next scheduled call. Code that reads a clock of the `time` module meanwhile gets this world's."""
         self.now, _, process, call, arguments = heapq.heappop(self._queue)
         if process is None or process.running:
-            call(*arguments)
+            real_clocks = time.time, time.monotonic, time.perf_counter
+            time.time, time.monotonic, time.perf_counter = self._date, self._seconds, self._seconds
+            try:
+                call(*arguments)
+            finally:
+                time.time, time.monotonic, time.perf_counter = real_clocks
         elif process.alive:
             process.held.append((call, arguments))
 
@@ -77,6 +85,12 @@ class World:
         """Counts a path, and adds it to the transcript."""
         self.paths[path] += 1
         self.say(who, f"* {path} {detail}")
+
+    def _seconds(self) -> float:
+        return self.now
+
+    def _date(self) -> float:
+        return _FIRST_DATE + self.now
 
 
 class Process:
