@@ -13,10 +13,10 @@ import yaml
 from tests.support.harness import Command, unbroken
 from unbroken.data.data_paths import DataPaths
 from unbroken.data.job_reads import noting_reads
-from unbroken.data.modules import is_own_file
 from unbroken.device.arithmetic import Arithmetic
 from unbroken.job import JOB_FILE_VARIABLE, load_job
 from unbroken.numerics.job_file import JobFile
+from unbroken.own_modules import is_own_file
 from unbroken.preflight.definitions import describe_functions
 from unbroken.preflight.texts.changes import Changes, JobTexts, Text, compare
 from unbroken.preflight.texts.collect import _settings, collect, has_other_metrics

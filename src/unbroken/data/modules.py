@@ -1,49 +1,22 @@
-"""Tells the job's own modules from installed ones, and hashes the libraries that a process has imported."""
+"""Tells whose code makes a call, and hashes the libraries that a process has imported."""
 
 import inspect
 import os
-import re
 import sys
-import sysconfig
 import traceback
 from collections.abc import Iterator
 from contextlib import suppress
-from functools import cache
 from pathlib import Path
 
 import numpy
 
 from unbroken.numerics.digests import combine, digest
+from unbroken.own_modules import is_own_module
 
-_STANDARD_LIBRARY = sysconfig.get_path("stdlib") + "/"
 _KNOWN_BY_VERSION = sys.stdlib_module_names | {"__main__", "__mp_main__", "unbroken", "numpy", "torch", "sympy"}
 """A run has one version of PyTorch, and only PyTorch uses SymPy."""
 _READ_FOR_THEMSELVES = ("importlib", "torch._dynamo", "torch._inductor", "torch.utils.cpp_extension", "numba")
 """Importers and compilers read their own caches."""
-
-
-@cache
-def is_own_module(name: str | None) -> bool:
-    """Whether it is the job file, or another module that is no part of an installed package."""
-    file = getattr(sys.modules.get(name or ""), "__file__", None)
-    return bool(file) and is_own_file(str(name), str(file))
-
-
-def is_own_file(name: str, file: str) -> bool:
-    """The same for a module that need not have been imported."""
-    if name == "unbroken_job":
-        return True
-    root = os.path.abspath(os.path.join(file, *[".."] * (1 + name.count(".") + file.endswith("__init__.py"))))
-    if file.startswith(_STANDARD_LIBRARY) or root.endswith(("/site-packages", "/dist-packages")):
-        return False
-    return name.partition(".")[0] not in _installed_in(root)
-
-
-@cache
-def _installed_in(folder: str) -> set[str]:
-    """The names that `pip install --target` has put there. The job's own modules may lie beside them."""
-    records = (record.read_text(errors="replace") for record in Path(folder).glob("*.dist-info/RECORD"))
-    return {name for record in records for name in re.findall(r"^\w+", record, re.MULTILINE)}
 
 
 def calling_modules() -> Iterator[str]:

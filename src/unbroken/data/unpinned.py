@@ -23,9 +23,9 @@ from typing import Any
 from unbroken.data import helper_process
 from unbroken.data.audit import PART_READ, TO_OTHER_PROCESSES, listening, path_in
 from unbroken.data.hashing import regular_status
-from unbroken.data.modules import is_own_module
 from unbroken.errors import Refused
 from unbroken.job import EXAMPLES, Job, way_on
+from unbroken.own_modules import is_own_module
 
 _CODE_OR_KERNEL = re.compile(r"/(proc|sys|dev(?!/shm/))/|.*\.pyc?$|.*(/__pycache__|\.dist-info)/")
 _PROGRAMS = TO_OTHER_PROCESSES - {"socket.connect", "os.fork"}

@@ -24,7 +24,6 @@ import numpy
 import torch
 from torch import Tensor, nn
 
-from unbroken.data.modules import is_own_module
 from unbroken.device.host import tensor_digest
 from unbroken.job import Job
 from unbroken.numerics.digests import digest
@@ -35,6 +34,7 @@ from unbroken.numerics.update.code_names import names_in
 from unbroken.numerics.update.contents import attributes_of, by_class, is_value
 from unbroken.numerics.update.libraries import is_standard, package_of
 from unbroken.numerics.update.sealed import SealedUpdate
+from unbroken.own_modules import is_own_module
 from unbroken.preflight.fingerprint import Definition
 from unbroken.preflight.texts.bare_loss import without_metrics
 from unbroken.preflight.texts.changes import BARE_LOSS, DEEPER

@@ -13,10 +13,10 @@ from pathlib import Path
 import numpy
 import torch
 
-from unbroken.data.modules import is_own_module
 from unbroken.device.interface import use_device
 from unbroken.numerics.job_file import JobFile
 from unbroken.numerics.process_settings import process_settings
+from unbroken.own_modules import is_own_module
 from unbroken.preflight.texts.own_code import parse
 
 _SLOW = ("unbroken.huggingface", "transformers", "peft")

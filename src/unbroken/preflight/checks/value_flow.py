@@ -21,7 +21,7 @@ import torch
 from torch import Tensor, nn
 from torch.utils.data import Dataset
 
-from unbroken.data.modules import is_own_module
+from unbroken.own_modules import is_own_module
 from unbroken.preflight.texts.own_code import parse
 from unbroken.preflight.texts.slicing import called_name
 from unbroken.torch_private import has_compiled, is_in_a_backward_pass

@@ -10,10 +10,10 @@ import msgspec
 from unbroken.cutting.piece import Piece
 from unbroken.cutting.shortcut import has_log
 from unbroken.data.job_reads import noting_reads
-from unbroken.data.modules import is_own_module
 from unbroken.numerics.digests import digest
 from unbroken.numerics.model import Model
 from unbroken.numerics.planned_optimizer import plan_of
+from unbroken.own_modules import is_own_module
 from unbroken.preflight.checks.all_rates import scheduled_kinds
 from unbroken.preflight.checks.backward import trial_forward
 from unbroken.preflight.checks.lr_schedules import rate_at

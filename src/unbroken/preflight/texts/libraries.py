@@ -11,8 +11,8 @@ from functools import cache
 from itertools import islice
 from pathlib import Path
 
-from unbroken.data.modules import is_own_file
 from unbroken.numerics.digests import digest
+from unbroken.own_modules import is_own_file
 from unbroken.preflight.texts.changes import Text
 
 _MOST_FILES = 300

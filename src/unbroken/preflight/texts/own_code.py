@@ -11,7 +11,7 @@ from importlib.machinery import PathFinder
 from pathlib import Path
 from typing import NamedTuple
 
-from unbroken.data.modules import is_own_file
+from unbroken.own_modules import is_own_file
 
 JOB_FILE = "the job file"
 """Stands for its name as a module, which another job that it loads may have taken."""

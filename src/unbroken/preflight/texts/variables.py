@@ -8,8 +8,9 @@ from typing import Any
 
 import torch
 
-from unbroken.data.modules import calling_modules, is_own_module
+from unbroken.data.modules import calling_modules
 from unbroken.numerics.digests import digest
+from unbroken.own_modules import is_own_module
 
 PATH_OR_URL = re.compile(r"(\.{0,2}|~)/|\w+://")
 _OF_A_HOST_OR_LAUNCH = re.compile(
