@@ -147,12 +147,14 @@ def test_a_spilled_shard_that_cannot_be_read_costs_only_its_attempt(
 ) -> None:
     """To a mapping, a page beyond the file's end is the same as one that the disk cannot read. It means SIGBUS."""
 
-    def read_from_a_failing_disk(file: Any) -> Any:
-        data = spill.read(file)
-        file.truncate(0)
+    def read_from_a_failing_disk(extent: spill.Extent) -> Any:
+        data = read(extent)
+        with extent.file.descriptor(extent) as descriptor:
+            os.ftruncate(descriptor, 0)
         return data
 
-    monkeypatch.setattr("unbroken.checkpoint.writer.read", read_from_a_failing_disk)
+    read = spill.read
+    monkeypatch.setattr(spill, "read", read_from_a_failing_disk)
     monkeypatch.setattr(os, "pread", Mock(side_effect=OSError(errno.EIO, "Input/output error")))
     tensor, told = table() if large else torch.ones(MIB), queue.SimpleQueue[Writing]()
     writer = Writer(store, "worker", told.put, PATIENCE)

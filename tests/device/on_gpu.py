@@ -369,7 +369,7 @@ def test_a_snapshot_spans_pinned_pieces_and_spares_what_an_upload_still_reads() 
 def test_the_state_from_before_an_update_is_kept_off_the_disk(
     monkeypatch: pytest.MonkeyPatch, on_gpu: int, on_host: int
 ) -> None:
-    monkeypatch.delattr(spill.Spiller, "try_to_spill")
+    monkeypatch.delattr(spill.Spiller, "try_to_write")
     model, earlier = _trained(), EarlierState(5, on_host)
     digests = model.digests()
     earlier.renew(SimpleNamespace(model=model, state_hashes=StateHashes(1, digests)), on_gpu)

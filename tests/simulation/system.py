@@ -55,3 +55,11 @@ class SimulatedSystem:
 
     def start(self, name: str, work: Callable[[], object]) -> Thread:
         return Thread(self._process, work)
+
+    def show_bug(self, error: Exception) -> None:
+        """Fails the simulation, from outside the thread that would survive it."""
+
+        def fail() -> None:
+            raise error
+
+        self._process.world.after(0, self._process, fail)

@@ -1,5 +1,6 @@
 """The copy that a worker makes before each update gives the very shards that its live state gave then."""
 
+import tempfile
 from types import SimpleNamespace
 from typing import Any
 
@@ -52,16 +53,17 @@ def test_a_copy_gives_way_if_other_workers_fill_the_disk_meanwhile(monkeypatch: 
 
 
 def test_the_last_copy_does_not_count_against_the_room_for_the_next(monkeypatch: pytest.MonkeyPatch) -> None:
-    weight, files = nn.Parameter(torch.ones(1 << 20)), []
-    monkeypatch.setattr(spill, "free_bytes", lambda: 1 << 40 if all(file.closed for file in files) else 0)
-    monkeypatch.setattr(spill, "free", lambda *_: None)  # Its thread may run at any later time.
+    weight, files, opened = nn.Parameter(torch.ones(1 << 20)), [], tempfile.TemporaryFile
+    monkeypatch.setattr("unbroken.worker.earlier_state._REUSE_SECONDS", 0.0)
+    monkeypatch.setattr(spill, "free_bytes", lambda: 1 << 40 if all(file.closed for file in files[:-1]) else 0)
+    monkeypatch.setattr(spill, "in_background", lambda *_, **__: None)  # Its thread may run at any later time.
+    monkeypatch.setattr(tempfile, "TemporaryFile", lambda **how: files.append(opened(**how)) or files[-1])
     monkeypatch.setattr(spill, "disk_is_memory", lambda: False)
     model = SimpleNamespace(layer_states={"0": LayerState("0", {"w": weight}, dict, [Trainable("w", weight)], None)})
     earlier, digests = EarlierState(1200), {"0": model.layer_states["0"].digests()}
     for step in (1, 2, 3):
         earlier.renew(SimpleNamespace(state_hashes=StateHashes(step, digests), model=model), spare_memory=0)
-        assert earlier.copy
-        files.append(earlier.copy.data)
+        assert earlier.copy and len(files) == step
 
 
 @pytest.mark.parametrize("idle_pieces", [0, 1, 100])

@@ -139,21 +139,22 @@ def test_training_does_not_wait_for_a_jammed_local_disk(tmp_path: Path, monkeypa
     writer.close(PATIENCE)
 
 
-@pytest.mark.parametrize("call", ["fileno", "close"])
+@pytest.mark.parametrize("call", ["pread", "close"])
 def test_a_local_disk_that_jams_under_a_spilled_shard_holds_up_no_checkpoint(
     call: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     """Either the share is written, or the trouble is reported, so that peer replicas write it."""
     thawed, told = threading.Event(), queue.SimpleQueue[Writing]()
     file = Mock(wraps=(real := (tmp_path / "spilled").open("w+b", buffering=0)))
-    getattr(file, call).side_effect = lambda: thawed.wait() and getattr(real, call)()
+    owner, hung = (os, os.pread) if call == "pread" else (file, real.close)
+    monkeypatch.setattr(owner, call, lambda *arguments: thawed.wait() and hung(*arguments))
     monkeypatch.setattr(tempfile, "TemporaryFile", lambda **_: file)
     writer = Writer(store := open_store(str(tmp_path)), "worker", told.put, deadline=1)
-    monkeypatch.setattr(writer._spiller, "_timeout", PATIENCE)
+    monkeypatch.setattr(writer._spiller, "_patience", PATIENCE)
     save(writer, {"0": {"0.weight": torch.ones(MIB)}}, room=0)
-    while call == "fileno" and "TMPDIR" not in (writing := told.get(timeout=PATIENCE)).trouble:
+    while call == "pread" and "TMPDIR" not in (writing := told.get(timeout=PATIENCE)).trouble:
         permit_next(writer, writing)
-    if call == "fileno":
+    if call == "pread":
         thawed.set()
     assert read_tensors(store, write_all(writer, told)[0])["0.weight"].equal(torch.ones(MIB))
     thawed.set()

@@ -4,8 +4,9 @@ One request at a time would use little of a link, and one thread takes several t
 """
 
 from collections.abc import Callable, Collection
-from concurrent.futures import CancelledError, Future, ThreadPoolExecutor, wait
+from concurrent.futures import CancelledError, Future, wait
 from contextlib import closing
+from functools import partial
 from typing import cast
 
 from unbroken.checkpoint.manifest import Manifest
@@ -13,6 +14,7 @@ from unbroken.checkpoint.shards import read_tensors, shards_by_layer_state
 from unbroken.checkpoint.store import Store
 from unbroken.checkpoint.store.timeouts import CancellableStore
 from unbroken.comm.messages import Shard
+from unbroken.comm.optional_work import Pool
 from unbroken.numerics.state import State
 
 THREADS = 4
@@ -30,7 +32,7 @@ class ReadAhead:
     ) -> None:
         """The calling thread reads small shards itself, from `store`. Each other read opens a store of its own."""
         self._store, self._open_store, self._shards = store, open_store, shards_by_layer_state(manifest, names)
-        self._pool, self._is_closed = ThreadPoolExecutor(THREADS, "restore"), False
+        self._pool, self._is_closed = Pool("restore", THREADS), False
         self._reads: dict[str, Future[State]] = {}
         """By path. A shard may hold tensors of several layer states, and each takes out its own."""
         self._constants: State = {}
@@ -42,7 +44,7 @@ class ReadAhead:
         self._variables |= variables
         for shard in self._shards[name]:
             if shard.path not in self._reads and shard.size >= _WORTH_A_THREAD:
-                self._reads[shard.path] = self._pool.submit(self._read, shard)
+                self._reads[shard.path] = self._pool.submit(partial(self._read, shard))
 
     def take(self, name: str, check: Check) -> State:
         """Waits for a layer state that was begun."""
@@ -62,7 +64,7 @@ class ReadAhead:
     def close(self) -> None:
         """A request that hangs is left behind, but it writes to no tensor."""
         self._is_closed = True
-        self._pool.shutdown(cancel_futures=True)
+        wait([read for read in self._reads.values() if not read.cancel()])
         self._reads.clear()
 
     def _read(self, shard: Shard) -> State:

@@ -6,7 +6,6 @@ With `token://`, both ends prove that they have the run's token.
 
 import http.client
 import os
-import queue
 import re
 import select
 import socket
@@ -23,7 +22,7 @@ import msgspec
 
 from unbroken import strict_json
 from unbroken.comm import token_certificate
-from unbroken.comm.system import REAL_SYSTEM
+from unbroken.comm.optional_work import Late, begin, in_background
 from unbroken.errors import Refused
 
 _ANSWER_LIMIT = 16 << 20
@@ -123,7 +122,7 @@ class Member:
             settle()
 
         if (pending := self._pending_logins.setdefault(process, own)) is own:
-            REAL_SYSTEM.start("etcd-login", log_in)
+            in_background("etcd-login", log_in, or_here=True)
         return pending
 
     def _post(self, path: str, body: bytes, timeout: float, token: str = "") -> bytes:
@@ -232,22 +231,10 @@ def _resolve(name: str, timeout: float) -> str:
     """A socket's timeout does not cover its look-up, which a silent name server holds for many seconds."""
     if name.replace(".", "").isdecimal():
         return name
-    answers: queue.SimpleQueue[str | Exception] = queue.SimpleQueue()
-
-    def look_up() -> None:
-        try:
-            answers.put(socket.gethostbyname(name))
-        except (OSError, UnicodeError) as error:
-            answers.put(error)
-
-    REAL_SYSTEM.start("look-up", look_up)
     try:
-        answer = answers.get(timeout=timeout)
-    except queue.Empty:
+        return begin("look-up", lambda _: socket.gethostbyname(name)).outcome(timeout)
+    except Late:
         raise socket.gaierror("the name server does not answer") from None
-    if isinstance(answer, Exception):
-        raise answer
-    return answer
 
 
 def _tls_context() -> ssl.SSLContext:

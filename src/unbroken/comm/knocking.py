@@ -11,8 +11,8 @@ from enum import IntEnum
 from functools import partial
 
 from unbroken.comm.links import OutgoingLink
+from unbroken.comm.optional_work import in_background
 from unbroken.comm.sockets import Network
-from unbroken.comm.system import REAL_SYSTEM
 
 _AT_ONCE = 128
 
@@ -53,7 +53,7 @@ def knock_on_all(addresses: Sequence[str], seconds: float = 0.5) -> Knock:
     for start in range(0, len(shuffled), _AT_ONCE):
         outcomes, batch = queue.SimpleQueue[Knock](), shuffled[start : start + _AT_ONCE]
         for address in batch:
-            REAL_SYSTEM.start("knock", partial(_report, address, seconds, outcomes))
+            in_background("knock", partial(_report, address, seconds, outcomes))
         try:
             for _ in batch:
                 if (highest := max(highest, outcomes.get(timeout=2 * seconds))) is Knock.ACCEPTED:
@@ -76,7 +76,7 @@ def any_shakes_hands(network: Network, addresses: Sequence[str], seconds: float 
             has_answered.set()
 
     for address in random.sample(addresses, min(len(addresses), _AT_ONCE)):
-        REAL_SYSTEM.start("greet", partial(greet, address))
+        in_background("greet", partial(greet, address))
     return has_answered.wait(seconds)
 
 

@@ -7,11 +7,11 @@ import math
 import re
 import socket
 import time
+from concurrent.futures import wait
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import partial
 
-from unbroken.comm.system import REAL_SYSTEM
+from unbroken.comm.optional_work import begin
 
 _NUMERIC = re.compile(r"[0-9.]*")
 _QUICK_SECONDS = 0.003
@@ -30,6 +30,10 @@ class _Name:
     def look_up(self, name: str) -> None:
         with suppress(OSError, ValueError):
             self.address = socket.gethostbyname(name)
+        self.note_answer()
+
+    def note_answer(self, _: object = None) -> None:
+        """Also after a look-up that had no thread, so that it is tried again."""
         self.answered_at = time.monotonic()
 
 
@@ -45,7 +49,8 @@ class Names:
         name, now = self._names.setdefault(host, _Name()), time.monotonic()
         if name.asked_at <= name.answered_at < now - _FRESH_SECONDS:
             name.asked_at = now
-            thread = REAL_SYSTEM.start("look-up", partial(name.look_up, host))
-            thread.join(_QUICK_SECONDS)
+            looking = begin("look-up", lambda _: name.look_up(host))
+            looking.add_done_callback(name.note_answer)
+            wait([looking], _QUICK_SECONDS)
         is_coming = name.answered_at < name.asked_at and now - name.asked_at < _PATIENCE_SECONDS
         return f"{name.address}:{port}" if name.address and not is_coming else ""

@@ -5,6 +5,7 @@ import queue
 import signal
 import threading
 import time
+import traceback
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
@@ -24,10 +25,18 @@ class System:
     sleep, monotonic = staticmethod(time.sleep), staticmethod(time.monotonic)
 
     def start(self, name: str, work: Callable[[], object]) -> threading.Thread:
-        """Starts a daemon thread. An exception in it ends the process, so that nothing waits for a dead thread."""
+        """Starts a daemon thread. An exception in it ends the process, so that nothing waits for a dead thread.
+
+        Work that the process can do without belongs in optional_work.py.
+        """
         thread = threading.Thread(target=partial(vital, work), name=name, daemon=True)
         thread.start()
         return thread
+
+    def show_bug(self, error: Exception) -> None:
+        """For an error that the process survives."""
+        with suppress(Exception):
+            traceback.print_exception(error)
 
 
 REAL_SYSTEM = System()

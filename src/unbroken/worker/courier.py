@@ -4,8 +4,8 @@ The receiver asks for one part at a time, so neither worker needs more memory th
 between which the workers' other messages get their turn.
 """
 
-import queue
 import threading
+from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
@@ -17,6 +17,7 @@ from unbroken.checkpoint.shards import Contents
 from unbroken.checkpoint.store.base import Unreadable
 from unbroken.checkpoint.store.timeouts import ReadThreads
 from unbroken.comm.messages import CopyShards, SequenceNumber, ShardId
+from unbroken.comm.optional_work import wait_awake
 from unbroken.comm.sockets import Codec, encode
 from unbroken.comm.transport import Transport
 
@@ -49,7 +50,9 @@ class Courier:
         """`lend` reads a part of a shard that this worker holds. It may block on the disk."""
         self._transport, self._deadline, self._lend = transport, deadline, lend
         self._codec = Codec[_Request | _Reply](_Request | _Reply)
-        self._readers, self._replies = ReadThreads(), queue.SimpleQueue[_Reply]()
+        self._readers, self._replies = ReadThreads(), deque[_Reply]()
+        self._arrived = threading.Semaphore(0)
+        """Counts the `_replies`."""
         self._number = 0
         """Of the request that waits for its answer, or else of the next."""
         self._one_at_a_time = threading.Lock()
@@ -61,16 +64,16 @@ class Courier:
             try:
                 request = _Request(self._number, self._transport.address, order.seq, shard, start)
                 self._transport.send_parcel(order.source, order.address, encode(request))
-                return self._gather()
-            except queue.Empty:
-                raise TimeoutError(f"{order.source} does not answer.") from None
+                return self._gather(order.source)
             finally:
                 self._number += 1
 
-    def _gather(self) -> Part | None:
+    def _gather(self, source: str) -> Part | None:
         data, contents = bytearray(), Contents()
         while True:
-            if (reply := self._replies.get(timeout=self._deadline)).number != self._number:
+            if not wait_awake(lambda seconds: self._arrived.acquire(timeout=seconds), self._deadline):
+                raise TimeoutError(f"{source} does not answer.")
+            if (reply := self._replies.popleft()).number != self._number:
                 continue
             if reply.offset != len(data):
                 raise ConnectionError("A parcel was lost.")
@@ -85,7 +88,8 @@ class Courier:
             case _Request() as request:
                 self._readers.start(partial(self._answer, sender, request))
             case _Reply() as reply if reply.number == self._number:
-                self._replies.put(reply)
+                self._replies.append(reply)
+                self._arrived.release()
 
     def _answer(self, peer: str, request: _Request) -> None:
         send, part = partial(self._transport.send_parcel, peer, request.answer_to), None

@@ -27,10 +27,10 @@ from unbroken.checkpoint.store.base import Unreadable
 from unbroken.checkpoint.store.side_by_side import side_by_side
 from unbroken.checkpoint.store.timeouts import ReadThreads, RepeatingStore, request_seconds
 from unbroken.comm import messages as m
+from unbroken.comm.optional_work import never_fatal
 from unbroken.comm.parties import parties_alternating
 from unbroken.comm.system import REAL_SYSTEM, System
 from unbroken.comm.timings import timeout_scale
-from unbroken.errors import UnbrokenError
 from unbroken.numerics.digests import state_hash
 from unbroken.numerics.names import describe_state
 from unbroken.worker.earlier_state import LONG_UPDATE, Copy
@@ -41,7 +41,7 @@ from unbroken.worker.trainer import Trainer
 
 _WRITERS = 16
 """So many replicas of a stage begin at once. Every writer reads all contributions, so more would flood the store."""
-_POLL_SECONDS = 0.2
+_POLL_SECONDS, _IDLE_SECONDS = 0.2, 3600.0
 # Fractions of --stop-timeout.
 _SILENCE = 0.25
 """For so long a leaving worker waits for a silent coordinator, or for half a deadline if that is shorter."""
@@ -99,13 +99,15 @@ class EmergencyWriter:
         self._spiller, self._file_numbers = spill.Spiller(self._deadline), count()
         self._held: HeldState | None = None
         """Set while the thread has something to do."""
-        self._must_write = self._is_running = False
+        self._must_write = False
         self._asked_at, self._asked_up_to = -math.inf, 0
         self._readable_at = math.inf
         """When the training thread was last seen outside an update."""
         self._effort: _Effort | None = None
         self._earlier_effort: _Effort | None = None
         self._progress: m.EmergencyProgress | None = None
+        self._changed = system.Condition()
+        system.start("emergency", self._run_when_needed)  # Now, since a host in trouble may have no thread left.
 
     def ask(self, protocol: WorkerProtocol, request: m.EmergencySave) -> None:
         """The coordinator repeats its request for as long as it wants the checkpoint."""
@@ -129,9 +131,9 @@ class EmergencyWriter:
         is_done = self._effort and self._effort.state == state and self._effort.done_at < math.inf
         is_current = progress and progress.step >= state.step and (progress.is_committed or is_done)
         protocol.emergency = progress if is_current else None
-        if self._held and not self._is_running:
-            self._is_running = True
-            self._system.start("emergency", self._work)
+        if self._held:
+            with self._changed:
+                self._changed.notify()
 
     def may_exit(self, protocol: WorkerProtocol, silence: float) -> bool:
         """Whether a leaving worker need no longer wait for a coordinator to dismiss it."""
@@ -157,20 +159,26 @@ class EmergencyWriter:
     def _is_lost(self, silence: float) -> bool:
         return silence > min(self._deadline / 2, _SILENCE * self._timeout)
 
+    def _run_when_needed(self) -> None:
+        while True:
+            with self._changed:
+                self._changed.wait_for(lambda: self._held, _IDLE_SECONDS)
+            self._work()
+
     def _work(self) -> None:
         checkpoints = None
         while held := self._held:
             timeline = m.timeline_of(held.seq.generation)
             checkpoints = checkpoints or EmergencyCheckpoints(self._store, self._run, timeline, self._system)
-            try:
+            with never_fatal(self._system, self._note_obstacle):
                 self._advance_or_make_room(checkpoints, held)
-            except (UnbrokenError, OSError, Unreadable) as error:
-                self.obstacle = str(error) or "A shard that waited in this host's TMPDIR could not be read."
             for _ in range(math.ceil(self._deadline / 2 / _POLL_SECONDS)):
                 self._system.sleep(_POLL_SECONDS * timeout_scale(m.size_of(held.layout)))
                 if self._must_write:
                     break
-        self._is_running = False
+
+    def _note_obstacle(self, error: Exception) -> None:
+        self.obstacle = str(error) or repr(error)
 
     def _advance_or_make_room(self, checkpoints: EmergencyCheckpoints, held: HeldState) -> None:
         try:
@@ -178,6 +186,8 @@ class EmergencyWriter:
         except NoRoom:
             checkpoints.make_room(held.testimony.state.step)
             raise
+        except Unreadable:
+            self.obstacle = "A shard that waited in this host's TMPDIR could not be read."
 
     def _advance(self, checkpoints: EmergencyCheckpoints, held: HeldState) -> None:
         """Looks at the store, and does the next thing that the checkpoint needs from this worker."""

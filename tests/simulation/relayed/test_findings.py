@@ -78,3 +78,13 @@ def test_a_batch_that_was_held_up_is_old_even_if_no_other_relay_has_spoken() -> 
     while leader.dispatcher.take_messages(later, 256):
         pass
     assert connections._age(UpstreamBatch((), (), run.world.now)) == pytest.approx(DEADLINE / 2)
+
+
+def test_a_line_that_is_opened_anew_for_one_message_is_not_read_through_its_old_socket() -> None:
+    run, _ = _under_way(0)
+    connections = _leaf(run).connections
+    (_, first), (address, second) = list(connections._lines.items())[:2]
+    first.receive = lambda: [m.Refusal]
+    for _ in connections.receive(connections._answered):
+        connections._lines[address], second.receive = first, None  # As two tables of relays in a row do.
+    assert second.receive is None

@@ -161,8 +161,9 @@ class AgentConnections:
     def receive(self, now: float) -> Iterator[tuple[str, m.EventBatch | m.Ping | m.Refusal]]:
         if self._relay:
             self._tend_relay(self._relay, now)
-        for address, connection in list(self._lines.items()):
-            for message in connection.receive() if address in self._lines else ():
+        # All are read first, since the caller may close any of them, and open it anew, for a message that it is given.
+        for address, messages in [(address, connection.receive()) for address, connection in self._lines.items()]:
+            for message in messages if address in self._lines else ():
                 if isinstance(message, m.Resend):
                     self.heartbeat_due, self._gist = True, None
                     if address in self._selector.relays and self.route and address != self.route.address:

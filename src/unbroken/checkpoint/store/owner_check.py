@@ -3,10 +3,9 @@
 import threading
 import time
 from collections.abc import Callable
-from contextlib import suppress
 
 from unbroken.checkpoint.store.base import StoreError
-from unbroken.comm.system import REAL_SYSTEM
+from unbroken.comm.optional_work import in_background
 
 _SLOW_SECONDS, _LONGEST_SECONDS = 0.4, 5.0
 _HOLDS = 3.5
@@ -25,13 +24,15 @@ class OwnerCheck:
         """Reads do not wait for a check. They are many, and a manifest names its run itself."""
         if not is_read and time.monotonic() > self._holds_until:
             self._run()
-        if self._is_slow and self._running.acquire(blocking=False):
-            REAL_SYSTEM.start("owner", self._run_beside)
+        may_begin = self._is_slow and self._running.acquire(blocking=False)
+        if may_begin and not in_background("owner", self._run_beside):
+            self._running.release()
 
     def _run_beside(self) -> None:
-        with suppress(StoreError):
+        try:
             self._run()
-        self._running.release()
+        finally:
+            self._running.release()
 
     def _run(self) -> None:
         began = time.monotonic()

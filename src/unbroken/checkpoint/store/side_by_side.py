@@ -1,37 +1,21 @@
 """Makes requests that do not depend on each other at the same time, since a slow store charges for each in a row."""
 
 from collections.abc import Callable, Iterable
-from concurrent.futures import Future
 from functools import partial
 from typing import TypeVar
 
+from unbroken.comm import optional_work
 from unbroken.comm.system import System
 
 A = TypeVar("A")
 T = TypeVar("T")
 
 AT_ONCE = 16
-_WAKE_SECONDS = 60.0
 
 
 def begin(system: System, work: Callable[[], T]) -> Callable[[], T]:
     """Starts `work` on a thread. Calling the result waits for it, and returns or raises what it did."""
-    answer, done = Future[T](), system.Event()
-
-    def run() -> None:
-        try:
-            answer.set_result(work())
-        except Exception as error:
-            answer.set_exception(error)
-        done.set()
-
-    def result() -> T:
-        while not done.wait(_WAKE_SECONDS):
-            pass
-        return answer.result()
-
-    system.start("requests", run)
-    return result
+    return optional_work.begin("requests", lambda _: work(), system, or_here=True).outcome
 
 
 def side_by_side(system: System, function: Callable[[A], T], items: Iterable[A]) -> list[T]:

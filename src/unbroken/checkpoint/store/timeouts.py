@@ -5,12 +5,13 @@ outstanding, a watchdog probes the store with small reads. And a request that is
 """
 
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import Future, wait
+from concurrent.futures import Future
 from contextlib import contextmanager, suppress
 from functools import partial
 from typing import NoReturn, TypeVar
 
 from unbroken.checkpoint.store.base import Data, Denied, NoHardLinks, Store, StoreError
+from unbroken.comm.optional_work import NoThread, begin, in_background
 from unbroken.comm.system import REAL_SYSTEM, System
 from unbroken.comm.timings import silence_limit
 from unbroken.errors import UnbrokenError
@@ -54,37 +55,33 @@ class ReadThreads:
         self._unanswered: dict[str, tuple[int, float]] = {}
         """For each subject, and under "" for all: the requests since the last answer, and when the latest began."""
 
-    def start(self, request: Callable[[], T], subject: str = "") -> Future[T] | None:
+    def start(self, request: Callable[[], T], subject: str = "", or_here: bool = False) -> Future[T] | None:
         """Starts `request`. Returns None and starts nothing if too many have hung since the last one returned.
 
         Those of one `subject` also count by themselves, since one file can hang for good while others are answered.
+        `or_here` is as for `begin`.
         """
         now, counts = self.system.monotonic(), {key: self._unanswered.get(key, (0, 0.0)) for key in ("", subject)}
         if any(n >= MAX_READS and now - last < _SPARSE_SECONDS * (n / MAX_READS) ** 2 for n, last in counts.values()):
             return None
         self._unanswered.update({key: (n + 1, now) for key, (n, _) in counts.items()})
-        answer, unstarted = Future[T](), [request]
+        unstarted = [request]
 
-        def run() -> None:
+        def forget() -> None:
+            for key in counts:
+                self._unanswered.pop(key, None)
+
+        def run(_: object) -> T:
             try:
-                answer.set_result(unstarted.pop()())  # So that its data is freed before the caller goes on.
-            except Exception as error:
-                answer.set_exception(error)
+                return unstarted.pop()()  # So that its data is freed before the caller goes on.
             finally:
-                for key in counts:
-                    self._unanswered.pop(key, None)
+                forget()
 
-        try:
-            self.system.start("request", run)
-        except RuntimeError:  # The process may have no more threads.
-            run()
+        answer = begin("request", run, self.system, or_here=or_here)
+        if answer.done() and isinstance(answer.exception(), NoThread):
+            forget()
+            return None
         return answer
-
-    def within(self, seconds: float, request: Callable[[], T], complaint: str) -> T:
-        """For a request to one of this host's other disks. Raises `StoreError` if it has no answer in time."""
-        if (answer := self.start(request)) is None or not wait([answer], seconds).done:
-            raise StoreError(complaint)
-        return answer.result()
 
 
 class StoreWatchdog:
@@ -105,7 +102,7 @@ class StoreWatchdog:
         self._waiting, self._heard = False, 0.0
         self._readers = readers = readers or ReadThreads()
         self._closed, self._clock = readers.system.Event(), readers.system.monotonic
-        readers.system.start("watchdog", self._run)
+        in_background("watchdog", self._run, readers.system)  # Without it, requests are still given up by their age.
 
     @contextmanager
     def watching(self) -> Iterator[None]:
@@ -203,7 +200,7 @@ class RepeatingStore:
                 done.set()
 
         while True:
-            if waited >= due and (copy := threads.start(request, f"{verb} {path}")):
+            if waited >= due and (copy := threads.start(request, f"{verb} {path}", or_here=not sent)):
                 sent[copy], due = waited, max(limit, 2 * waited)
                 copy.add_done_callback(take)
             if done.wait(self._poll_seconds):

@@ -21,7 +21,7 @@ from torch.distributed import ProcessGroupGloo, Store  # type: ignore[attr-defin
 
 from unbroken import torch_private
 from unbroken.comm.distributed.gloo_port import GlooPort, hang_up_dialling, is_stalled
-from unbroken.comm.system import REAL_SYSTEM
+from unbroken.comm.optional_work import NoThread, in_background
 
 Gloo: Any = ProcessGroupGloo  # PyTorch's type stubs lack most of its methods.
 _STALL, _MIN_STALL_SECONDS = 1 / 24, 3.0
@@ -74,7 +74,8 @@ class Group:
         """Or when the latest transfer began, if that is later."""
         self._formed = self._begin()
         self._began = time.monotonic()
-        REAL_SYSTEM.start("group-forming", self._form)
+        if not in_background("group-forming", self._form):
+            self._finish(self._formed, NoThread())
 
     def learn(self, key: str, value: bytes) -> None:
         """Adds an entry that another member published to the rendezvous store."""
@@ -151,7 +152,7 @@ class Group:
             self._unfinished.remove(done)
             self._changed.notify_all()
             if self._lingers and not self._unfinished:
-                REAL_SYSTEM.start("group-ending", self._free)
+                in_background("group-ending", self._free)
 
     def _end(self, why: str) -> None:
         with self._changed:
@@ -159,15 +160,19 @@ class Group:
                 return
             self._ended, unfinished = why or "Gloo gave no reason", list(self._unfinished)
             self._changed.notify_all()
-        REAL_SYSTEM.start("group-ending", partial(self._clean_up, unfinished))
+        if not in_background("group-ending", partial(self._clean_up, unfinished)):
+            self._fail(unfinished)
 
     def _failure(self) -> GroupFailed:
         return GroupFailed(f"The group failed at member {self._rank} of {self._size}: {self._ended}")
 
-    def _clean_up(self, unfinished: list[Future[None]]) -> None:
+    def _fail(self, unfinished: list[Future[None]]) -> None:
         for done in unfinished:
             with suppress(InvalidStateError):
                 done.set_exception(self._failure())
+
+    def _clean_up(self, unfinished: list[Future[None]]) -> None:
+        self._fail(unfinished)
         while self._formed in self._unfinished:
             self._wake_gloo()
             with self._changed:

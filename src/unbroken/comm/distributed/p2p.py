@@ -128,7 +128,7 @@ class _Links:
         """A call for each receive under way, which waits for it."""
         with self._reporting("its peers"):
             self._endpoint = Endpoint(transport.address.rpartition(":")[0])
-        REAL_SYSTEM.start("p2p", self._serve)
+            REAL_SYSTEM.start("p2p", self._serve)
 
     def send(self, name: str, key: Key, tensors: Tensors) -> None:
         packed = tuple(None if t is None else dense(t).requires_grad_(t.requires_grad) for t in tensors)
