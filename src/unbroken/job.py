@@ -58,8 +58,8 @@ class Job:
         `metrics` is `{name: (sum, count)}`. Steps and evaluations report each name's total sum over its total count.
         Example: `lambda output, target: (cross_entropy(output, target, reduction="sum"), len(target))`
     optimizer: `(list of (name, parameter)) -> Optimizer`, or a list of optimizers
-        Written as for the whole model, with the trainable parameters named as in `model`, in a `CausalLM` or in
-        `nn.Sequential(*layers)`. It is called for each layer and each tied weight, and cannot read the values of
+        Written as for the whole model, with the trainable parameters named and ordered as in `model`, in a `CausalLM`
+        or in `nn.Sequential(*layers)`. It is called for each layer and each tied weight, and cannot read the values of
         the others' parameters. A parameter that got no gradient is skipped, as in PyTorch.
         Example: `lambda named: torch.optim.AdamW([p for _, p in named], lr=1e-3)`
     global_batch: int, or `(step) -> int`

@@ -44,6 +44,7 @@ from unbroken.comm.messages import SequenceNumber, StateHashes, first_generation
 from unbroken.comm.settings import InitFrom
 from unbroken.data.lone_watch import LoneWatch
 from unbroken.data.sources import record_of
+from unbroken.device.arithmetic import REVISION
 from unbroken.errors import Damaged, JobFailed, Refused
 from unbroken.numerics.digests import model_hash
 from unbroken.numerics.job_file import JobFile
@@ -72,10 +73,11 @@ def reference(
     with ExitStack() as stack:
         with suppress(StoreError):  # `claim_directory` reports that.
             init_from.expected_step(fork_of, store, directory, stack, refuses=True)
-        saved_step = 0
+        saved_step, revision = 0, REVISION
         with suppress(StoreError, Damaged):  # The checks that follow the preflight report those.
+            revision = older_runs.revision_of(store)
             saved_step = max(catalog.saved_steps(store), default=0)
-        preflight = preflight_in_child(file, saved_step)
+        preflight = preflight_in_child(file, saved_step, revision)
         claim_directory(store, directory, stack, alone=True, deadline=_STORE_DEADLINE, warn=warn)
         store = patient(store, START_DEADLINES * _STORE_DEADLINE)
         _refuse_a_run_s_directory(store, directory)
@@ -184,9 +186,9 @@ def _refuse_a_run_s_directory(store: Store, directory: str) -> None:
         )
 
 
-def preflight_in_child(file: JobFile, saved_step: int = 0) -> PreflightResult:
+def preflight_in_child(file: JobFile, saved_step: int = 0, revision: int = REVISION) -> PreflightResult:
     """The preflight, for a command that has no fork server and has computed nothing yet. It runs in a child."""
-    run = partial(preflight, file, math.inf, worker_share(file.arithmetic.device, 1), saved_step)
+    run = partial(preflight, file, math.inf, worker_share(file.arithmetic.device, 1), saved_step, revision=revision)
     warm_up()
     try:
         (result,) = in_child(lambda: "the job file", lambda: [run()], PreflightResult, 1, math.inf)

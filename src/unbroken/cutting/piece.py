@@ -32,7 +32,7 @@ from unbroken.errors import Refused
 from unbroken.numerics.execution import CompiledCall
 from unbroken.numerics.extra_state import has_extra_state
 from unbroken.numerics.outputs import checked_outputs
-from unbroken.numerics.own_names import AROUND, OWN_NAMES, OwnNames, first_uses
+from unbroken.numerics.own_names import AROUND, OWN_NAMES, OwnNames, first_uses, positions
 from unbroken.numerics.state import read_json, write_json
 from unbroken.step_number import times_asked
 from unbroken.torch_private import TensorWithoutValues, forward_hooks, is_persistent, without_modes
@@ -157,7 +157,7 @@ class Piece(nn.Module):
         self._nearby = outer | {f"own.{path}": module for path, module in self.named_modules() if path}
         self._may_skip_replay = self._may_skip_replay and not may_prepare((outer | plain).values(), own - {self})
         paths |= self._hold_extra_state(outer, plain)
-        setattr(self, OWN_NAMES, OwnNames(paths, first_uses(model), _uses(model)))
+        setattr(self, OWN_NAMES, OwnNames(paths, first_uses(model), positions(model), _uses(model)))
         self.train()
         self._mark_foreign(outline.layers[index].tensors)
 

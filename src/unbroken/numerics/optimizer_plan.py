@@ -20,11 +20,13 @@ class ParameterSpec(msgspec.Struct, frozen=True):
     attributes: dict[str, Any]
     settings: str
     """Those that the real parameter got, if `optimizer` was given only this layer state."""
+    position: int | None = None
+    """`Model.position`."""
 
 
 class OptimizerPlan(msgspec.Struct, frozen=True):
     whole_model: tuple[ParameterSpec, ...] = ()
-    """The model's parameters, unless each layer's optimizer is made from that layer's alone."""
+    """The model's parameters in its own order, unless each layer's optimizer is made from that layer's alone."""
     is_alike: bool = False
     """Whether `optimizer` gives a layer the same settings by itself. It then needs the others only for its own code."""
     own_names: dict[str, str] = {}

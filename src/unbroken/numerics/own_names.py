@@ -1,20 +1,27 @@
-"""The names that a job sees for the parameters of a model that was cut into layers, such as a `CausalLM`.
+"""The names and the order in which a job sees the parameters of a model that was cut into layers, such as a `CausalLM`.
 
 Checkpoints and hashes always name a parameter as `nn.Sequential(*layers)` does, as in `0.tokens.weight`. But a recipe
 is written for the uncut model, so `optimizer`, `after_update` and messages get that model's own names, as in
 `model.embed_tokens.weight`. Whatever cuts a model says so by giving each piece an `OwnNames`.
 """
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, NamedTuple, TypeVar
 
 from torch import nn
 
+T = TypeVar("T")
 OWN_NAMES = "_own_names"
 """The attribute in which a module keeps its `OwnNames`. The job's builder may wrap that module in others."""
 AROUND = "_around"
 """The attribute in which a piece keeps, by path, the modules whose code it runs although they are not its children."""
+
+
+class OwnName(NamedTuple):
+    name: str
+    position: int | None
+    """In the uncut model's `named_parameters`."""
 
 
 @dataclass(frozen=True)
@@ -23,6 +30,8 @@ class OwnNames:
     """For each attribute of the module that holds weights, its path in the uncut model."""
     first_uses: Mapping[str, str]
     """For each later use of a shared parameter in the uncut model, the name that `named_parameters` gives it."""
+    positions: Mapping[str, int]
+    """By path, each parameter's place in the uncut model's `named_parameters`."""
     exported: Mapping[str, Sequence[str]] | None = None
     """If a plain export has the uncut model's names too: all paths of each of its tensors, by any one of them."""
 
@@ -39,7 +48,22 @@ def first_uses(model: nn.Module) -> dict[str, str]:
     return {name: first[parameter] for name, parameter in uses if name != first[parameter]}
 
 
-def own_names(layer: nn.Module, index: int, ties: Mapping[tuple[int, str], str]) -> dict[str, str]:
+def positions(model: nn.Module, prefix: str = "") -> dict[str, int]:
+    """`OwnNames.positions` of an uncut model."""
+    position_of = {parameter: position for position, parameter in enumerate(model.parameters())}
+    return {prefix + path: position_of[one] for path, one in model.named_parameters(remove_duplicate=False)}
+
+
+def in_model_order(items: Iterable[T], position_of: Callable[[T], int | None]) -> list[T]:
+    """Sorts parameters as the uncut model has them. Without one model that has them all, their order stays."""
+    given = list(items)
+    by_position = {position: item for item in given if (position := position_of(item)) is not None}
+    if len(by_position) < len(given):
+        return given
+    return [by_position[position] for position in sorted(by_position)]
+
+
+def own_names(layer: nn.Module, index: int, ties: Mapping[tuple[int, str], str]) -> dict[str, OwnName]:
     """From the names in checkpoints to the uncut model's, for the parameters of a layer that has just been built.
 
     `ties` is the job's `tie_names`. A parameter that the job itself has added around a piece has no other name.
@@ -49,10 +73,10 @@ def own_names(layer: nn.Module, index: int, ties: Mapping[tuple[int, str], str])
         if (index, name) in ties:
             tie_of[parameter] = ties[index, name]
     stored = {parameter: name for name, parameter in layer.named_parameters(prefix=str(index))} | tie_of
-    names: dict[str, str] = {}
+    names: dict[str, OwnName] = {}
     for parameter, path, own in _paths(layer):
         name = own.first_uses.get(path, path) if parameter in tie_of else path
-        names.setdefault(stored[parameter], name)
+        names.setdefault(stored[parameter], OwnName(name, own.positions.get(path)))
     return names
 
 

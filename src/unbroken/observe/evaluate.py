@@ -4,8 +4,6 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from unbroken.agent.checking import older_runs
-from unbroken.agent.reference import preflight_in_child
 from unbroken.checkpoint import forgotten
 from unbroken.checkpoint.catalog import is_kept, saved_steps
 from unbroken.checkpoint.records.in_doubt import refuse_if_in_doubt
@@ -17,7 +15,7 @@ from unbroken.events import Evaluated
 from unbroken.numerics import reference
 from unbroken.numerics.job_file import JobFile
 from unbroken.observe.history import open_run
-from unbroken.observe.replay import model_at
+from unbroken.observe.replay import model_at, preflight_of_run
 from unbroken.preflight.fingerprint import PreflightResult, bits_differences, job_differences
 from unbroken.preflight.texts.changes import compare
 
@@ -27,7 +25,7 @@ def evaluate(directory: str, file: JobFile, step: int | None, warn: Callable[[st
     store, run = open_run(directory)
     store = forgotten.for_reading(store, step, f"{directory}@")
     _choose_step(store, step)  # Before the preflight, which takes a while.
-    preflight = older_runs.guarded(preflight_in_child(file), store, directory)
+    preflight = preflight_of_run(directory, store, file)
     if not (held_out := preflight.profile.held_out):
         raise Refused(f"{file.path} has no held-out set. Give its Job an eval_dataset and an eval_every.")
     step = _choose_step(store, step)

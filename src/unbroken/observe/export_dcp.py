@@ -12,15 +12,15 @@ import torch
 import torch.distributed.checkpoint as dcp
 from torch import nn
 
-from unbroken.agent.checking import older_runs
 from unbroken.agent.init_from.dcp.folder import METADATA
-from unbroken.agent.reference import load_checkpoint, preflight_in_child
+from unbroken.agent.reference import load_checkpoint
 from unbroken.checkpoint.manifest import Manifest
 from unbroken.checkpoint.records.run import RunRecord
 from unbroken.checkpoint.store import Store
 from unbroken.errors import Refused
 from unbroken.numerics.job_file import JobFile
 from unbroken.numerics.model import Model
+from unbroken.numerics.own_names import in_model_order
 from unbroken.numerics.plain_state import optimized, plain_keys, without_wrappers
 from unbroken.numerics.planned_optimizer import plan_of, stand_in
 from unbroken.numerics.update.building import build
@@ -28,7 +28,7 @@ from unbroken.observe.evaluate import difference_from_run
 from unbroken.observe.export import export_with
 from unbroken.observe.export_folder import staging_folder, sync
 from unbroken.observe.history import open_run
-from unbroken.observe.replay import model_of_run
+from unbroken.observe.replay import model_of_run, preflight_of_run
 
 _WITHOUT_DCP = "Export only the weights, without --dcp."
 _Settings = dict[str, Any]
@@ -40,7 +40,7 @@ def export_dcp(
     """Returns the exported step."""
     if any(path.is_file() for path in Path(out).glob("*")):
         raise Refused(f"{out} already has files. Give --dcp a new or empty folder.")
-    preflight = older_runs.guarded(preflight_in_child(file), open_run(directory)[0], directory)
+    preflight = preflight_of_run(directory, open_run(directory)[0], file)
 
     def write(store: Store, run: RunRecord, manifest: Manifest) -> None:
         if difference := difference_from_run(store, run, preflight, manifest.step, warn):
@@ -68,12 +68,13 @@ def _pieces(model: Model, store: Store, step: int) -> Iterator[dict[str, Any]]:
         settings |= {one.name: _settings_of(one.group) for one in trained}
         for update in filter(None, (layer_state.update for layer_state in model.layer_states.values())):
             for name, parameter in update.own.items():
-                stand_ins[model.own_name(name)] = like = nn.Parameter(torch.empty_like(parameter, device="meta"))
+                stand_ins[name] = like = nn.Parameter(torch.empty_like(parameter, device="meta"))
                 vars(like).update(update.marks_of(parameter))
         state = {one.name: one.optimizer.state.get(one.parameter, {}) for one in trained}
         yield {"model": weights, "optimizer": {"state": state}}
-    stand_ins = {spec.own_name: stand_in(spec) for spec in plan_of(model.job).whole_model} or stand_ins
-    yield {"optimizer": {"param_groups": list(_groups(model, stand_ins, settings))}, "train_state": {"step": step}}
+    named = {model.own_name(name): stand_ins[name] for name in in_model_order(stand_ins, model.position)}
+    named = {spec.own_name: stand_in(spec) for spec in plan_of(model.job).whole_model} or named
+    yield {"optimizer": {"param_groups": list(_groups(model, named, settings))}, "train_state": {"step": step}}
 
 
 def _groups(model: Model, stand_ins: dict[str, nn.Parameter], settings: dict[str, _Settings]) -> Iterator[_Settings]:

@@ -29,6 +29,7 @@ from unbroken.numerics.model import Model, empty_model
 from unbroken.numerics.names import describe_state
 from unbroken.numerics.planned_optimizer import with_plan
 from unbroken.numerics.reference import build_whole, train
+from unbroken.numerics.revision import with_revision
 from unbroken.numerics.step import Step
 from unbroken.observe import history_checks
 from unbroken.observe.history import comparable_terms, lineage, open_run, refuse_changed_results
@@ -104,13 +105,18 @@ def _load_model(
     directory: str, store: Store, run: RunRecord, file: JobFile, last: int, start: int
 ) -> tuple[Model, PreflightResult]:
     """Loads the model as of step `start`. Refuses a changed job or processor, which would look like corruption."""
-    preflight, bits = older_runs.guarded(preflight_in_child(file), store, directory), read_bits(store)
+    preflight, bits = preflight_of_run(directory, store, file), read_bits(store)
     if differences := [
         *job_differences(run.job, preflight.job),
         *(other_bits(store, bits, preflight) if bits else ()),
     ]:
         raise Refused(f"The run cannot be replayed with {file.path} here: {differences[0]}.")
     return model_at(start, directory, store, run, file, preflight, last), preflight
+
+
+def preflight_of_run(directory: str, store: Store, file: JobFile) -> PreflightResult:
+    preflight = preflight_in_child(file, revision=older_runs.revision_of(store))
+    return older_runs.guarded(preflight, store, directory)
 
 
 def model_at(
@@ -127,9 +133,9 @@ def model_of_run(
     directory: str, store: Store, run: RunRecord, file: JobFile, preflight: PreflightResult, last: int = 0
 ) -> Model:
     """It holds no layer yet. With `last`, its job ends at that step."""
-    job = with_layers(open_job(file, older_run=preflight.older_run), preflight.outline)
-    job = with_plan(job, preflight.optimizers)
-    job = dataclasses.replace(job, steps=last or job.steps)
+    job = open_job(file, older_run=preflight.older_run)
+    job = with_revision(dataclasses.replace(job, steps=last or job.steps), preflight.revision)
+    job = with_plan(with_layers(job, preflight.outline), preflight.optimizers)
     of_run = replace(for_run(preflight, run, directory), schedule=ledger.read(store).schedule)
     model = empty_model(as_forked(job, of_run))
     model.sparse_dims = preflight.profile.sparse_dims

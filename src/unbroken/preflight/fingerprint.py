@@ -11,7 +11,7 @@ import msgspec
 
 from unbroken.cutting.outline import Outline
 from unbroken.data.pins import DataPlan
-from unbroken.device.arithmetic import Arithmetic, OlderRun
+from unbroken.device.arithmetic import REVISION, Arithmetic, OlderRun
 from unbroken.numerics.data_order import DataOrder, HeldOut, first_step_of_another_size
 from unbroken.numerics.future import Future, Part
 from unbroken.numerics.job_file import JobFile
@@ -146,6 +146,8 @@ class PreflightResult(msgspec.Struct, frozen=True):
     """Whoever trains the job must first pass it to `with_plan`."""
     outline: Outline | None = None
     """Likewise for `with_layers`. None unless the job has a `model`."""
+    revision: int = REVISION
+    """Likewise for `with_revision`: that of the stored run for which the preflight was made."""
     older_run: OlderRun | None = None
     """See agent/checking/older_runs.py."""
     initial_weights: InitialWeights | None = None

@@ -40,6 +40,7 @@ from unbroken.checkpoint.records.verdicts import read_verdicts, share_verdict
 from unbroken.checkpoint.store import Store, StoreError
 from unbroken.comm.settings import InitFrom, Settings
 from unbroken.comm.system import REAL_SYSTEM
+from unbroken.device.arithmetic import REVISION
 from unbroken.errors import Damaged, JobFailed, Refused
 from unbroken.memory_files import create_memory_file
 from unbroken.plan.planner import Planner
@@ -61,8 +62,10 @@ class CheckedJob:
 def check_job(host: Host) -> CheckedJob:
     """Runs the preflight. That takes long, so it does not wait for a store that is late."""
     saved, footprints, verdicts, inherited = 0, list[int](), list[bytes](), list[bytes]()
+    revision = REVISION
     with suppress(StoreError):
         if has_run(host.store):
+            revision = older_runs.revision_of(host.store)
             saved, footprints = _saved_step(host.store), read_footprints(host.store)
             verdicts = read_verdicts(host.store)
     with suppress(StoreError):
@@ -70,7 +73,7 @@ def check_job(host: Host) -> CheckedJob:
         saved = saved or init_from.expected_step(flag, host.store, directory, host.stack, refuses=host.is_local)
         inherited = [] if verdicts else init_from.parent_s_verdicts(flag)
     with _offering_verdicts(host, verdicts + inherited) as offered:
-        preflight = preflight_job(host.fork_client, host.settings, saved, verdicts=offered)
+        preflight = preflight_job(host.fork_client, host.settings, saved, verdicts=offered, revision=revision)
     verdict, preflight = preflight.verdict, replace(preflight, verdict=b"")
     checker = CheckerRole(host.settings, preflight, read_sources(preflight))
     _fitting_profile(preflight, like_footprint(footprints, preflight.profile.footprint), host)
@@ -100,8 +103,10 @@ def recheck_job(host: Host, job: CheckedJob) -> CheckedJob:
     """Runs the preflight again if the store, which may have come late, holds a run that needs another one."""
     preflight, saved = job.preflight, job.saved
     came_late = not saved and (saved := host.retry(lambda: _saved_step(host.store)))
-    if came_late and not preflight.rates.after(min(saved, preflight.profile.steps)):
-        preflight = replace(preflight_job(host.fork_client, host.settings, saved), verdict=b"")
+    lacks_rates = came_late and not preflight.rates.after(min(saved, preflight.profile.steps))
+    revision = host.retry(lambda: older_runs.revision_of(host.store))
+    if lacks_rates or revision != preflight.revision:
+        preflight = replace(preflight_job(host.fork_client, host.settings, saved, revision=revision), verdict=b"")
     checker = replace(job.checker, preflight=preflight)
     preflight = host.retry(partial(older_runs.guarded, preflight, host.store, host.settings.directory))
     return CheckedJob(preflight, saved, checker, job.verdict)
@@ -176,10 +181,12 @@ def preflight_job(
     only_plans: bool = False,
     verdicts: VerdictFile | None = None,
     flops: float | None = None,
+    revision: int = REVISION,
 ) -> PreflightResult:
     """Runs the preflight in a child process, and raises the error that stopped it, if any."""
     descriptors = [verdicts.descriptor] if verdicts else []
-    if not (data := fork_client.run(PreflightRole(settings, only_plans, saved_step, flops), *descriptors)):
+    role = PreflightRole(settings, only_plans, saved_step, flops, revision)
+    if not (data := fork_client.run(role, *descriptors)):
         raise Refused(f"The job file {settings.job.path} ended its process while it was loaded.")
     return msgspec.msgpack.decode(data, type=Answer[PreflightResult]).result()
 

@@ -1,7 +1,8 @@
 """Decides whether a run that began with an earlier revision of the arithmetic may go on under the present one.
 
-Each difference is covered in one of three ways:
+Each difference is covered in one of four ways:
 
+- The run keeps the earlier choice (numerics/revision.py). That goes for the order in which `optimizer` gets its list.
 - The job's fingerprint differs, so `register_run` refuses the job. That goes for an optimizer's state that revision 1
   did not save, the name and the groups that `optimizer` gets for a weight, and a Hugging Face model's head and mask.
 - `_doubts`, or preflight/checks/former_names.py, finds something in the job of which no fingerprint would tell.
@@ -9,6 +10,7 @@ Each difference is covered in one of three ways:
 """
 
 from collections.abc import Iterator
+from contextlib import suppress
 from itertools import groupby
 
 from msgspec.structs import replace
@@ -19,14 +21,24 @@ from unbroken.checkpoint.records.run import RunRecord, read_run
 from unbroken.checkpoint.records.texts import began_with_inputs
 from unbroken.checkpoint.store import Store
 from unbroken.device.arithmetic import REVISION, OlderRun, describe_older_run
-from unbroken.errors import Refused
+from unbroken.errors import Damaged, Refused
 from unbroken.events import LaidOut, Stepped
 from unbroken.preflight.fingerprint import PreflightResult
+
+
+def revision_of(store: Store) -> int:
+    """What the preflight must be made for. See numerics/revision.py."""
+    with suppress(Damaged):  # The checks that follow the preflight report that.
+        if run := read_run(store):
+            return min(run.job.revision, REVISION)
+    return REVISION
 
 
 def guarded(preflight: PreflightResult, store: Store, directory: str) -> PreflightResult:
     """`preflight` for the run in the store, if any. Refuses an older run whose bits could change unnoticed."""
     run = read_run(store)
+    if preflight.revision != revision_of(store):
+        raise Refused(f"The run in {directory} has come or gone while the job was checked. Run the command again.")
     if run is None or run.job.revision >= REVISION:
         return preflight
     revision = run.job.revision
@@ -35,7 +47,7 @@ def guarded(preflight: PreflightResult, store: Store, directory: str) -> Preflig
             f"{describe_older_run(directory, preflight.optimizers.changed_by_names)} A fork cannot give a layer "
             "another kind of optimizer, so first make such a filter pick the same weights as before."
         )
-    if revision == 4:  # It differs in nothing else.
+    if revision >= 4:  # It differs in nothing else.
         return preflight
     if (run.job.first_format or run.job.format) == 3 and began_with_inputs(store):
         revision = max(revision, 3)  # It was not recorded, but came with those pins.

@@ -43,6 +43,11 @@ def restore_per_layer(reader: SealedUpdate, record: dict[str, Any], saved: State
         raise _refusal(reader, f"`{left.labels[key]}`")
 
 
+def goes_by_position(record: dict[str, Any]) -> bool:
+    """Whether it has anything that may belong to a parameter by its place in a group."""
+    return next(_indivisible(record), None) is not None
+
+
 def _restore(reader: SealedUpdate, record: dict[str, Any], saved: State, skipped: tuple[str, ...]) -> None:
     known = set(reader.reach.labels.values())
 

@@ -5,6 +5,7 @@ optimizer, or the objects of numerics/update/graph.py. Only the flat form can be
 """
 
 import copy
+from functools import partial
 from typing import Any
 
 from torch.optim.lr_scheduler import LRScheduler
@@ -40,14 +41,15 @@ def converted(model: Model, layer_state: LayerState, saved: State, had_one_group
     if not is_graph(record := read_json(saved[name])) or update is None:
         return saved
     weights, tensors = layer_state.parameters | layer_state.buffers(), State()
+    new_update = partial(SealedUpdate, own_name=model.own_name, position=model.position)
     if not update.graph:
         job = copy.copy(job)  # `dataclasses.replace` would check the job again, which calls its data sets.
         object.__setattr__(job, "lr_scheduler", _ConstantRates)
-        reader = SealedUpdate(job, model.calls, layer_state.name, update.own, weights, model.own_name)
+        reader = new_update(job, model.calls, layer_state.name, update.own, weights)
         own_share.restore_for_stock_optimizers(reader, record["update"], saved)
         record = {_SCALES: record[_SCALES], "optimizers": reader.stock_state.record(tensors)["optimizers"]}
     elif record["whole"] and job.per_layer:
-        reader = SealedUpdate(job, model.calls, layer_state.name, update.own, weights, model.own_name)
+        reader = new_update(job, model.calls, layer_state.name, update.own, weights)
         own_share.restore_per_layer(reader, record["update"], saved, had_one_group)
         record |= reader.record(tensors)
     return saved | tensors | {name: write_json(record)}
@@ -82,7 +84,12 @@ def match_trainables(layer_state: LayerState, record: Record, change: RecipeChan
 
 def refuse_regrouping(update: SealedUpdate, record: Record, saved: State) -> None:
     """A graph's record has the groups, and any list that the job's code keeps, by their positions."""
-    if is_graph(record) and (key := PLACES + update.name) in saved and read_json(saved[key]) != update.places:
+    if not is_graph(record) or PLACES + update.name not in saved:
+        return
+    before, now = read_json(saved[PLACES + update.name]), update.places
+    # A parent of revision 5 or less gave `optimizer` another order, which alone does no harm to `state`.
+    has_same_groups = {name: at[0] for name, at in before.items()} == {name: at[0] for name, at in now.items()}
+    if before != now and (not has_same_groups or own_share.goes_by_position(record["update"])):
         raise Refused(
             f"A fork cannot give the parameters of {describe_state(update.name)} other groups or another order, since "
             "this optimizer's or scheduler's state is saved by position. Keep the parent's groups in their order."

@@ -27,7 +27,7 @@ from unbroken.comm.settings import Credentials, InitFrom, Settings
 from unbroken.comm.system import STOP_SIGNALS
 from unbroken.coordinator.election import Candidacy
 from unbroken.data.pins import DataPlan
-from unbroken.device.arithmetic import Arithmetic, environment
+from unbroken.device.arithmetic import REVISION, Arithmetic, environment
 from unbroken.errors import Refused, UnbrokenError, error_for
 from unbroken.memory_files import create_memory_file
 from unbroken.numerics.job_file import JobFile
@@ -55,6 +55,7 @@ class PreflightRole(msgspec.Struct, frozen=True, tag="ub-preflight"):
     only_plans: bool = False  # If not, the process tells the agent if the job was slow to load.
     saved_step: int = 0  # The rates are hashed at least as far as this.
     flops: float | None = None  # With `only_plans`, the layers' times are for a worker that sustains so many.
+    revision: int = REVISION  # Of the run in --dir.
 
 
 class DataCheckRole(msgspec.Struct, frozen=True, tag="ub-data-check"):

@@ -210,7 +210,7 @@ def _preflight(
         return run(only_plans=True, flops=role.flops)
     passed = PassedChecks(list if verdicts is None else VerdictFile(verdicts).take_new)
     with passed.watching():
-        return run(passed=passed, host_memory=settings.host_memory if settings.workers else 0)
+        return run(passed=passed, host_memory=settings.host_memory if settings.workers else 0, revision=role.revision)
 
 
 @contextmanager

@@ -19,7 +19,7 @@ from unbroken.numerics.calls import Calls
 from unbroken.numerics.digests import NOTES, PLACES, SCHEDULE
 from unbroken.numerics.fork_start import fork_start_of
 from unbroken.numerics.names import describe_state
-from unbroken.numerics.own_names import renamed
+from unbroken.numerics.own_names import in_model_order, renamed
 from unbroken.numerics.planned_optimizer import optimizer_function, plain_names, plan_of, stand_in
 from unbroken.numerics.rate_hashes import SCHEDULED
 from unbroken.numerics.state import EXTRA, State, read_json, write_json
@@ -58,14 +58,16 @@ class SealedUpdate:
         weights: Mapping[str, Tensor],
         own_name: Callable[[str], str],
         is_guarded: bool = True,
+        position: Callable[[str], int | None] = lambda _: None,
     ) -> None:
         """`name` is the layer state's, `own` has its trainable parameters, and `weights` all that it saves itself.
 
-        `own_name` is `Model.own_name`.
+        `own_name` and `position` are those of `Model`.
         Without `is_guarded`, the job's own code gets no stand-ins in an update either. That is for tables of rates.
         """
         self.name, self.own = name, own
         self._own_names = {key: own_name(key) for key in own}
+        self._positions = {key: position(key) for key in own}
         self._described = describe_state(own_name(name))
         self._job, self._calls, self._weights, self._plan = job, calls, weights, plan_of(job)
         self._as_given = {p: (dict(vars(p)), hook_numbers(p), p.requires_grad) for p in own.values()}
@@ -239,7 +241,7 @@ class SealedUpdate:
 
     def _build(self, with_stand_ins: bool) -> None:
         names = plain_names(self._job)
-        own = {names.get(name, name): parameter for name, parameter in self.own.items()}
+        own = {names.get(name, name): self.own[name] for name in in_model_order(self.own, self._positions.get)}
         specs = self._plan.whole_model if with_stand_ins else ()
         self._stand_ins = {spec.name: stand_in(spec) for spec in specs if spec.name not in own}
         """By their names in the whole model."""
@@ -404,7 +406,8 @@ class SealedUpdate:
         for name, parameter in self.own.items():
             own[name] = nn.Parameter.__new__(type(parameter), parameter.detach().clone())
             vars(own[name]).update(self.marks_of(parameter))
-        whole = SealedUpdate(self._job, self._calls, self.name, own, own, lambda key: self._own_names.get(key, key))
+        make = partial(SealedUpdate, position=self._positions.get)
+        whole = make(self._job, self._calls, self.name, own, own, lambda key: self._own_names.get(key, key))
         whole._call_notes = notes
         lazy = [one for one in whole.built.all_optimizers() if isinstance(one, SparseAdam)]
         sparse = {parameter for one in lazy for group in one.param_groups for parameter in group["params"]}

@@ -66,6 +66,7 @@ def parameter_specs(model: Model, index: int) -> list[ParameterSpec]:
             kind=class_name(parameter),
             attributes=describe_attributes(state.update.marks_of(parameter) if state.update else vars(parameter)),
             settings=settings.get(state.name, {}).get(parameter, ""),
+            position=model.position(trainable.name),
         )
         specs.append(spec)
     return specs

@@ -19,6 +19,7 @@ from unbroken.job import Job
 from unbroken.numerics.model import Model, tie_names
 from unbroken.numerics.names import layer_name
 from unbroken.numerics.overlap import element_addresses
+from unbroken.numerics.revision import job_revision, with_revision
 
 _LARGE_BYTES = 64 << 20
 """An alias is ignored if it is larger than this and than all the weights, as a whole checkpoint may be."""
@@ -38,7 +39,7 @@ class StorageWatcher:
 
     def __init__(self, job: Job) -> None:
         builders = [partial(self._build, index, builder) for index, builder in enumerate(job.layers)]
-        self.watched_job = dataclasses.replace(job, layers=builders)
+        self.watched_job = with_revision(dataclasses.replace(job, layers=builders), job_revision(job))
         self._ties = tie_names(job)
         self._built: list[_ParameterMemory] = []
         self._held: list[tuple[int, _ParameterMemory, torch.UntypedStorage]] = []

@@ -17,6 +17,7 @@ from unbroken.numerics.marks import marked
 from unbroken.numerics.model import Model
 from unbroken.numerics.names import describe_state
 from unbroken.numerics.optimizer_plan import OptimizerPlan, ParameterSpec
+from unbroken.numerics.own_names import in_model_order
 from unbroken.numerics.planned_optimizer import plain_names, stand_in, with_plan
 from unbroken.numerics.update import audited
 from unbroken.numerics.update.building import NO_PARAMETERS, Built, build, naming
@@ -80,6 +81,7 @@ def plan_optimizers(model: Model, specs: Specs, runs_job_code: bool) -> Optimize
     """Takes an empty model. `runs_job_code` is whether any layer's update did so when it was made from that alone."""
     if model.job.per_layer or not specs or (len(by_layer(specs)) == 1 and any(spec.settings for spec in specs)):
         return OptimizerPlan()
+    specs = in_model_order(specs, lambda spec: spec.position)
     try:
         whole = OnStandIns(model, specs)
     except JobFailed as error:

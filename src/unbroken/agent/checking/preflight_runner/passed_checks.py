@@ -36,6 +36,7 @@ from unbroken.numerics.digests import digest
 from unbroken.numerics.input_use import InputUses
 from unbroken.numerics.job_file import JobFile
 from unbroken.numerics.optimizer_plan import OptimizerPlan
+from unbroken.numerics.revision import job_revision
 from unbroken.preflight.profile import CallTimes
 from unbroken.preflight.texts.collect import Collected, LateTexts
 
@@ -143,7 +144,7 @@ def _key(job: Job, file: JobFile, texts: Collected) -> str:
     code = imported_code(), sorted(texts.sources.values()), _own_version()
     variables = sorted(item for item in os.environ.items() if item[0] in texts.words)
     host = file.arithmetic, default_device().describe(), variables
-    return digest(ascii((code, arguments, job.batch_sizes[0][0], host)).encode())
+    return digest(ascii((code, arguments, job.batch_sizes[0][0], job_revision(job), host)).encode())
 
 
 def _own_version() -> str:

@@ -32,7 +32,7 @@ from unbroken.cutting.outline import Outline
 from unbroken.data.job_reads import noting_reads
 from unbroken.data.watch import DataWatch
 from unbroken.data.writes import noting_writes
-from unbroken.device.arithmetic import Arithmetic
+from unbroken.device.arithmetic import REVISION, Arithmetic
 from unbroken.device.cuda.gpus import visible_gpus
 from unbroken.device.interface import default_device
 from unbroken.errors import JobFailed, Refused
@@ -44,6 +44,7 @@ from unbroken.numerics.model import Model, empty_model
 from unbroken.numerics.names import STARTING
 from unbroken.numerics.planned_optimizer import with_plan
 from unbroken.numerics.rate_hashes import RateHashes
+from unbroken.numerics.revision import job_revision, with_revision
 from unbroken.preflight.checks import all_rates
 from unbroken.preflight.checks.former_names import stale_filter
 from unbroken.preflight.checks.layers import check_no_modes
@@ -73,14 +74,15 @@ def preflight(
     passed: PassedChecks | None = None,
     flops: float | None = None,
     host_memory: int = 0,
+    revision: int = REVISION,
 ) -> PreflightResult:
     """Profiles and checks a job. `call_timeout` is in seconds, and each of the `workers` may use `memory` bytes.
 
-    If those are a GPU's, it may use `host_memory` bytes too.
+    If those are a GPU's, it may use `host_memory` bytes too. `revision` is that of the job's stored run.
     """
     modules, environment = set(sys.modules), dict(os.environ)
     with while_loading or nullcontext(), noting_reads() as read, noting_variables() as variables:
-        began, job = time.monotonic(), open_job(file, threads=False)
+        began, job = time.monotonic(), with_revision(open_job(file, threads=False), revision)
     loading = {STARTING: CallTimes(0.0, time.monotonic() - began)}
     limits = Limits(file.arithmetic.threads, call_timeout, memory)
     if only_plans:
@@ -181,6 +183,7 @@ def _preflight(
         first_batch=host.first_batch,
         optimizers=layers.optimizers,
         outline=outline,
+        revision=job_revision(job),
         typical_seconds=layers.typical_seconds,
         texts=JobTexts(layers.late.texts, inputs=inputs(layers.late.passes), future=result.texts.future),
         sources=layers.late.sources,
@@ -228,7 +231,7 @@ def open_profiled(
     allow(seconds := call_timeout + _LOAD_MARGIN * profiled.call_times.get(STARTING, CallTimes(0, 0)).longest)
     if has_other_sources(profiled):
         allow(0)
-        now = preflight(file, call_timeout, memory)
+        now = preflight(file, call_timeout, memory, revision=profiled.revision)
         differences = [*job_differences(profiled.job, now.job), *bits_differences(profiled.bits, now.bits)]
         if step := now.rates.first_difference(profiled.rates):
             differences.append(f"the learning rate of step {step} is another")
@@ -241,7 +244,8 @@ def open_profiled(
             raise Refused(f"A worker cannot start, because the job's files have changed: {differences[0]}.")
         allow(seconds)
     loaded = early or load_noting_inputs(file, profiled.older_run)
-    job = with_plan(with_layers(loaded.job, profiled.outline), profiled.optimizers)
+    job = with_revision(loaded.job, profiled.revision)
+    job = with_plan(with_layers(job, profiled.outline), profiled.optimizers)
     check_same_data(job, loaded.read, profiled, restarted, watch)
     map_code(profiled.code)
     return as_forked(job, profiled)
