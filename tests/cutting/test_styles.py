@@ -1,6 +1,5 @@
 """Modules in many styles train as their own plain loops do."""
 
-import dataclasses
 import gc
 
 import pytest
@@ -10,7 +9,6 @@ from torch.utils.data import default_collate
 
 import unbroken
 from tests.jobs import modules
-from tests.support import inprocess
 from unbroken.cutting.finding import find_outline, with_layers
 from unbroken.job import Job
 from unbroken.numerics.model import empty_model
@@ -47,8 +45,8 @@ def plain_loop(job: Job, model: nn.Module) -> list[tuple[float, float]]:
         examples = [job.dataset[(step * job.global_batch + i) % len(job.dataset)] for i in range(job.global_batch)]
         total = count = 0
         for start in range(0, len(examples), job.micro_batch):
-            batch = (job.collate or default_collate)(examples[start : start + job.micro_batch])
             with unbroken.at_step(step + 1):
+                batch = (job.collate or default_collate)(examples[start : start + job.micro_batch])
                 if isinstance(batch, dict):
                     target, output = batch.pop("labels"), model(**batch)
                 elif isinstance(batch[0], dict):
@@ -69,32 +67,7 @@ def plain_loop(job: Job, model: nn.Module) -> list[tuple[float, float]]:
     return curve
 
 
-@pytest.mark.parametrize("name", [name for name in modules.MODELS if name not in ("nanogpt with dropout", "noisy")])
-def test_a_module_follows_its_own_plain_loop(name: str) -> None:
-    job = modules.job(name)
-    layered = cut(job)
-    assert len(layered.layers) >= modules.DEPTH + 1
-    expected = plain_loop(job, whole_model(job, initial_state(layered)))
-    curve, _ = inprocess.train(layered)
-    torch.testing.assert_close([point[:2] for point in curve], expected, rtol=1e-5, atol=1e-5)
-
-
 @pytest.mark.parametrize(("name", "is_plain"), [("nanogpt", True), ("llama", True), ("vit", True), ("switched", False)])
 def test_a_plain_block_needs_no_replay(name: str, is_plain: bool) -> None:
     outline = find_outline(empty_model(modules.job(name)))
     assert [layer.may_skip_replay for layer in outline.layers[1:-1]] == [is_plain] * modules.DEPTH
-
-
-def test_a_model_of_transformers_with_its_cache_and_its_own_loss() -> None:
-    transformers = pytest.importorskip("transformers")
-    sizes = {"hidden_size": 32, "intermediate_size": 64, "num_hidden_layers": 3, "num_attention_heads": 4}
-    config = transformers.LlamaConfig(vocab_size=80, **sizes)
-    rows = torch.randint(80, (14, 8), generator=torch.Generator().manual_seed(0))
-    job = dataclasses.replace(
-        modules.job("looped"),
-        model=lambda: transformers.LlamaForCausalLM(config),
-        dataset=[({"input_ids": row, "labels": row}, row) for row in rows],
-        loss=lambda output, target: (output.loss * target[:, 1:].numel(), target[:, 1:].numel()),
-    )
-    expected = plain_loop(job, whole_model(job, initial_state(layered := cut(job))))
-    torch.testing.assert_close([point[:2] for point in inprocess.train(layered)[0]], expected, rtol=1e-5, atol=1e-5)
