@@ -44,6 +44,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 |---|---|
 | [commit.md](commit.md) | A step is applied on every worker or on none. |
 | [orders.md](orders.md) | `save`, `stop` and `drain` are signed files in the store, which only the coordinator reads. |
+| [what-an-order-owes.md](what-an-order-owes.md) | An order succeeds only on a record that covers the highest reported step. |
 | [checked-sums.md](checked-sums.md) | Each addition and rounding of the integer sum has a witness, most of them in every step. |
 | [step-costs.md](step-costs.md) | Why the spot checks' budget of time was undone, and what the integer sum, the hashes and Python cost a step. |
 | [guards-off-the-critical-path.md](guards-off-the-critical-path.md) | Spot checks leave during the step and run on idle cores. Copying the state in the background gained nothing. |
@@ -246,7 +247,6 @@ Not yet shown for the new rules on ledgers, forks, pins and names:
 - **`TokenShards` accepts** files that are read with too wide a type, and big-endian, float and TFRecord files. Nobody has trained on those.
 - **`reference` does not look for data from programs or from clients in C.** Only `run` and `join` do. The smaller trials of the preflight are still skipped without a word if they raise.
 - **A stored `CausalLM` run whose filter on names must be rewritten goes on only in a fork,** since its code has changed. A filter that is computed at run time gets no warning.
-- **After a restore, `unbroken save` prints the older step** and does not say that steps were lost.
 - **Two planted bugs pass the tests, as they did at `bbf2f81a`:** quotas that never change, and a kept attempt that forgets its deferred passes in `test_repair.py`.
 
 Faults:

@@ -6,6 +6,8 @@ must work from any machine that has the token and the store, also while there is
 **Result.** An order is a signed file in `orders/LAUNCH/`. The coordinator lists that folder once a second, and answers in the status that it writes anyway.
 `save` makes a checkpoint due. `stop` and `drain` make hosts send themselves SIGTERM, so there is still one way to stop.
 
+[A later entry](what-an-order-owes.md) replaces what this one says about the steps that an order owes.
+
 ## Options
 
 Only the last was built. The others failed on paper.

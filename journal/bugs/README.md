@@ -9,6 +9,7 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 
 | bug | status |
 |---|---|
+| [`drain`, `save` and `stop` exited 0 although steps were lost](order-succeeds-without-its-step.md) | fixed |
 | [With room for twice its stage in `TMPDIR`, a worker still skipped every other copy](last-copy-takes-the-room-of-the-next.md) | fixed |
 | [A run whose ledger had lost a `--retract` could refuse every job](lost-retraction-refuses-every-job.md) | fixed |
 | [A copy whose history was newer than its ledger resumed from an older step in silence](history-ahead-of-the-ledger.md) | fixed |
@@ -548,7 +549,7 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 | [A run that was extended kept the rate that its scheduler had for the step after the end](next-rate-outlives-a-new-end.md) | fixed |
 | [A coordinator that was elected after the run had finished evicted healthy workers](successor-evicts-a-finished-run.md) | fixed |
 | [Hosts that started one after another all connected to the coordinator](trickling-crowd-is-not-seen.md) | fixed |
-| [`unbroken stop` misses a host that is still starting](stop-misses-a-starting-host.md) | **open** |
+| [`unbroken stop` missed a host that was starting, frozen or cut off](stop-misses-a-starting-host.md) | fixed |
 | [Gemma 3 and ModernBERT, as a `model`, stop at the first batch with padding](late-padding-stops-a-module.md) | **open** |
 | [A count for a log is refused if it shares a dictionary with a setting](count-among-settings-is-refused.md) | **open** |
 | [A `collate` with its own generator was refused with a false cause](own-generator-in-collate-blames-a-layer.md) | fixed |

@@ -115,9 +115,11 @@ def test_a_cluster_on_s3_drains_its_coordinator_and_stops_in_a_pause(
             since = len(others[0].events)
             os.kill(dp_groups(layout)[0][0], signal.SIGKILL)
             others[0].wait_for("paused", since=since)
-            again = unbroken("save", directory, env=TOKEN)
-            assert _step(again) == saved and "paused" in again.errors
-            assert _step(unbroken("stop", directory, env=TOKEN)) == saved
+            lost = f"Its newest checkpoint has step {saved}. Step"
+            with Command("save", directory, env=TOKEN) as again:
+                eventually(lambda: lost in again.errors or None, "a note on the lost steps")
+                assert lost in unbroken("stop", directory, env=TOKEN, status=1).errors
+                assert not again.wait(1).output
             for host in others:
                 host.wait(STOPPED)
         _judge(directory, first, *others)
@@ -160,7 +162,7 @@ def test_a_kept_checkpoint_stays_when_a_refused_launch_withdraws_its_flags() -> 
         apply(state, c.KeepForGood(4))
 
 
-def test_a_stop_beside_a_frozen_host_is_recorded_as_a_stop(tmp_path: Path) -> None:
+def test_a_host_that_was_frozen_during_a_stop_neither_trains_nor_saves(tmp_path: Path) -> None:
     with (
         EtcdCluster(tmp_path / "etcd", size=1) as etcd,
         Trial(tmp_path, *RARELY, "--max-stages", 1, steps=STEPS, deadline=60) as trial,
@@ -171,12 +173,12 @@ def test_a_stop_beside_a_frozen_host_is_recorded_as_a_stop(tmp_path: Path) -> No
         frozen.signal_all(signal.SIGSTOP)
         stopped = _step(unbroken("stop", trial.directory, env=TOKEN))
         assert _latest(coordinating.wait(STOPPED)) == stopped
-        frozen.kill()
-    status = read_written_status(open_store(str(trial.directory)))
-    assert status and status.state == "stopped"
+        frozen.signal_all(signal.SIGCONT)
+        assert _latest(frozen.wait(STOPPED)) <= stopped
+    status = read_written_status(store := open_store(str(trial.directory)))
+    assert status and status.state == "stopped" and ledger.read(store).newest_step == stopped
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/stop-misses-a-starting-host.md")
 def test_a_stop_also_ends_a_host_that_is_still_starting(tmp_path: Path) -> None:
     hold, held = tmp_path / "hold", tmp_path / "held"
     (job := tmp_path / "job.py").write_text(
@@ -198,6 +200,4 @@ def test_a_stop_also_ends_a_host_that_is_still_starting(tmp_path: Path) -> None:
                 first.wait(STOPPED)
                 hold.unlink()
                 eventually(lambda: second.all("step") or second.process.poll() is not None, "a step or an exit")
-                if second.all("step"):
-                    pytest.fail("the second host has resumed the run")
-                second.wait(STOPPED)
+                assert not second.all("step") and "has stopped the run" in second.wait(STOPPED).output

@@ -40,7 +40,7 @@ class _Slot:
 class Host(Process):
     """Restarts its workers, follows the coordinator, stands for election, and hands over its state when it stops."""
 
-    _worker = Worker
+    _worker, _leader = Worker, Leader
 
     def __init__(self, run: "Run", name: str, workers: int) -> None:
         super().__init__(run.world, name, name)
@@ -320,7 +320,9 @@ class Host(Process):
             return self.start_again()
         past = {"predecessor": self.standing.generation, "inherited": self.standing.rank}
         candidacy = Candidacy(None, None, self.run.profile, revision, term, None, 0.5, vacancy=vacancy, **past)
-        leader = Leader(self.run, self, m.first_generation(term + 1, self.world.random.getrandbits(32)), candidacy)
+        leader = self._leader(
+            self.run, self, m.first_generation(term + 1, self.world.random.getrandbits(32)), candidacy
+        )
         if not leader.lease.win(revision):
             return leader.kill()
         self.world.paths["two coordinators at once"] += any(other.alive for other in self.run.leaders.values())

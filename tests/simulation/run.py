@@ -57,6 +57,8 @@ class Run:
     """All the processes and services of one run. `workers` and `leaders` keep the dead ones too, by name."""
 
     _host, _checks, _faults = Host, Checks, FaultSchedule
+    launch: str | None = None
+    """Only runs that take orders have one: see operated.py."""
 
     def __init__(self, seed: int, verbose: bool, scenario: Scenario | None = None) -> None:
         """Without a `scenario`, the seed draws one."""

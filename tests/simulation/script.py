@@ -54,10 +54,10 @@ def is_grant(message: m.ToWorker) -> bool:
 class Script:
     """One scripted run. Its first coordinator is elected on its first host."""
 
-    _relayed_run = RelayedRun
+    _run, _relayed_run = Run, RelayedRun
 
     def __init__(self, scenario: Scenario, seed: int, relayed: bool = False) -> None:
-        self.run = (self._relayed_run if relayed else Run)(seed, verbose=False, scenario=scenario)
+        self.run = (self._relayed_run if relayed else self._run)(seed, verbose=False, scenario=scenario)
         self.world = self.run.world
         self.effects: list[Effect] = []
         """Of all coordinators, in the order in which they were carried out. An eviction by a host counts too."""

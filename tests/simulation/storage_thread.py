@@ -58,7 +58,7 @@ class StorageThread:
         self._timeline = timeline_of(leader.machine.config.generation)
         self._threads = ReadThreads(SimulatedSystem(leader))
         self._lender: Process | None = None
-        self._ledger = Ledger(_Borrowing(self), timeline=self._timeline)
+        self._ledger = Ledger(_Borrowing(self), leader.run.launch, self._timeline)
         self._log = history_log(FencedStore(self._through(_Borrowing(self))), leader.machine.config.generation)
         self._events: list[Event] = []
         self._requests: list[FindCheckpoint | CommitCheckpoint] = []

@@ -1,103 +1,233 @@
-"""What coordinators do about the orders of `unbroken save`, `stop` and `drain`."""
+"""`unbroken save`, `stop` and `drain` under faults. Whatever a command has released with exit status 0 is destroyed."""
 
+from collections.abc import Callable
 from functools import partial
+from itertools import chain
 
 import pytest
 
 from tests.simulation.arithmetic import Shape
-from tests.simulation.coordinator import Leader
-from tests.simulation.script import JITTERS, Script, scenario
+from tests.simulation.host import Host
+from tests.simulation.operated import Command, OperatedScript
+from tests.simulation.script import JITTERS, scenario
 from tests.simulation.world import DEADLINE
 from unbroken import events
-from unbroken.checkpoint.records.orders import Order
-from unbroken.checkpoint.records.run import Answer
+from unbroken.checkpoint.store import NoRoom
 from unbroken.comm import messages as m
 from unbroken.comm.settings import Cadence
-from unbroken.coordinator.orders import Orders
+from unbroken.observe.operating import LiveRun
 from unbroken.plan.layout import LayoutConfig
 
 jitters = pytest.mark.parametrize("seed", JITTERS)
+Heal = Callable[[], object]
+_STEPS = 200
+_KINDS = "kill_worker", "kill_stage", "kill_host", "kill_coordinator", "stop_host", "freeze_host", "partition"
 
 
-class Operator:
-    """Stands in for the store's orders, and for the server's thread that reads them each second."""
+def _script(seed: int, hosts: tuple[int, ...] = (0, 2, 2), step: int = 5) -> OperatedScript:
+    rarely = Cadence(seconds=1e6)
+    script = OperatedScript(scenario(hosts, Shape(4, False, 4), LayoutConfig(2, 2), cadence=rarely, steps=_STEPS), seed)
+    script.until_event(events.Stepped, step=step)
+    return script
 
-    def __init__(self, seed: int, hosts: tuple[int, ...] = (0, 2, 2), stages: int = 2, step: int = 5) -> None:
-        rarely = Cadence(seconds=1e6)
-        self.script = Script(scenario(hosts, Shape(4, False, 4), LayoutConfig(stages, stages), cadence=rarely), seed)
-        self.standing: dict[str, Order | None] = {}
-        self._orders: dict[Leader, Orders] = {}
-        self._read()
-        if step:
-            self.script.until_event(events.Stepped, step=step)
 
-    @property
-    def answer(self) -> Answer | None:
-        orders = self._orders.get(self.script.leader)
-        return orders.answers.get("order") if orders else None
+def _save(run: LiveRun) -> int:
+    return run.save(keep=False)
 
-    @property
-    def saved(self) -> list[int]:
-        return [event.step for event in self.script.events(events.Saved)]
 
-    def await_save(self) -> None:
-        self.script.until(lambda: self.saved and self.answer and self.answer.step in range(self.saved[-1] + 1))
+def _drain(host: str) -> Callable[[LiveRun], object]:
+    return lambda run: run.drain(host)
 
-    def _read(self) -> None:
-        if (leader := self.script.leader).alive:
-            leader.post(self._review, leader)
-        self.script.world.after(1.0, None, self._read)
 
-    def _review(self, leader: Leader) -> None:
-        orders = self._orders.setdefault(leader, Orders(leader.machine))
-        hosts = {host.name: host for host in self.script.run.hosts if host.alive and host.followed is leader}
-        for name in orders.review(self.standing, hosts):
-            hosts[name].stop()
+def _ended(script: OperatedScript, command: Command) -> Command:
+    script.until(lambda: command.status is not None, within=40 * DEADLINE)
+    return command
+
+
+def _saved(script: OperatedScript) -> list[int]:
+    return [event.step for event in script.events(events.Saved)]
+
+
+# Troubles. Each begins at once, and returns the function that ends it. `host` is the one that a drain would name.
+
+
+def _nothing(script: OperatedScript, host: Host) -> Heal:
+    return lambda: None
+
+
+def _frozen(script: OperatedScript, host: Host) -> Heal:
+    processes = host, *host.workers, *host.leaders
+    for process in processes:
+        process.freeze()
+    return lambda: [process.thaw() for process in processes]
+
+
+def _frozen_other(script: OperatedScript, host: Host) -> Heal:
+    return _frozen(script, script.world.random.choice([other for other in script.run.hosts if other is not host]))
+
+
+def _split(script: OperatedScript, host: Host) -> Heal:
+    names = [one.name for one in script.run.hosts]
+    script.world.random.shuffle(names)
+    return script.cut(names[:1], [*names[1:], *["etcd"] * script.world.chance(0.7)])
+
+
+def _failover(script: OperatedScript, host: Host) -> Heal:
+    script.leader.kill()
+    return lambda: None
+
+
+def _lost_stage(script: OperatedScript, host: Host) -> Heal:
+    for worker in script.dp_groups()[0]:
+        worker.kill()
+    return lambda: None
+
+
+def _lost_processes(script: OperatedScript, host: Host) -> Heal:
+    """Only the hosts then know how far the run had come."""
+    for process in (script.leader, *script.run.workers.values()):
+        process.kill()
+    return lambda: None
+
+
+def _full_store(script: OperatedScript, host: Host) -> Heal:
+    files, put = script.run.storage.files, script.run.storage.files.put
+
+    def put_if_small(path: str, data: bytes) -> None:
+        if path.startswith("saves/"):
+            raise NoRoom("The store is full.")
+        put(path, data)
+
+    files.put = put_if_small
+    return partial(setattr, files, "put", put)
+
+
+def _starting_host(script: OperatedScript, host: Host) -> Heal:
+    script.start_host(2, seconds=script.world.random.uniform(0, 4 * DEADLINE))
+    return lambda: None
+
+
+TROUBLES = (
+    _nothing,
+    _frozen,
+    _frozen_other,
+    _split,
+    _failover,
+    _lost_stage,
+    _lost_processes,
+    _full_store,
+    _starting_host,
+)
+_HARMLESS = _nothing, _failover, _starting_host
+
+
+def check_order(seed: int, kind: str, trouble: Callable[[OperatedScript, Host], Heal]) -> Command:
+    """The seed chooses the cluster, the host, whether the trouble comes before the order, and how long it lasts."""
+    script = _script(seed, hosts=((1, 1), (2, 2, 2), (0, 1, 1, 1))[seed % 3])
+    script.declare(*_KINDS, "store_outage")
+    world, heals = script.world, list[Heal]()
+    host, gap = world.random.choice(script.run.hosts), world.random.choice((0, 1, 1, 3)) * world.about(DEADLINE / 2)
+    if comes_first := trouble is _starting_host or world.chance(0.5):
+        heals.append(trouble(script, host))
+        script.wait(gap)
+    command = script.order({"save": _save, "stop": LiveRun.stop, "drain": _drain(host.name)}[kind])
+    if not comes_first:
+        script.wait(gap / 3)
+        if command.status is None:
+            heals.append(trouble(script, host))
+
+    def heal() -> None:
+        while heals:
+            heals.pop()()
+
+    world.after(world.random.choice((1, 4, 20)) * DEADLINE, None, heal)
+    if _ended(script, command).status:
+        assert trouble not in _HARMLESS, command.notes
+    elif kind == "save":
+        assert script.ledger.newest_step >= command.result >= command.present
+    elif kind == "stop":
+        _stays_stopped(script, command, heal)
+    else:
+        _needs_nothing_of(script, host, command, heal)
+    world.close()
+    return command
+
+
+def _stays_stopped(script: OperatedScript, command: Command, heal: Heal) -> None:
+    steps = len(script.events(events.Stepped))
+    heal()
+    script.wait(6 * DEADLINE)
+    assert script.ledger.newest_step == command.result >= command.present
+    assert not script.events(events.Stepped)[steps:], "a step was trained after the stop"
+    assert not any(host.alive for host in script.run.hosts)
+
+
+def _needs_nothing_of(script: OperatedScript, host: Host, command: Command, heal: Heal) -> None:
+    assert host.has_left and not host.workers
+    host.kill(quietly=True)
+    states = (worker.protocol.report().state_hashes for worker in script.run.workers.values() if worker.alive)
+    held = set(chain(*(state.digests for state in states if state.step >= command.present)))
+    assert script.ledger.newest_step >= command.present or held == set(script.run.profile.layer_states())
+    heal()
+    script.run.add_host(2)
+    restores = len(script.events(events.Restored))
+    script.until(lambda: script.events(events.Stepped)[-1].step > max(host.shown, command.present) + 2)
+    assert all(event.step >= command.present for event in script.events(events.Restored)[restores:])
+
+
+@pytest.mark.parametrize("trouble", TROUBLES, ids=lambda trouble: trouble.__name__[1:])
+@pytest.mark.parametrize("kind", ["save", "stop", "drain"])
+def test_an_order_that_exits_0_loses_no_step(kind: str, trouble: Callable[[OperatedScript, Host], Heal]) -> None:
+    for seed in range(6):
+        check_order(seed, kind, trouble)
 
 
 @jitters
-@pytest.mark.parametrize("step", [0, 5])
-def test_an_order_to_save_makes_one_checkpoint(seed: int, step: int) -> None:
-    operator = Operator(seed, step=step)
-    operator.standing["order"] = Order("save")
-    operator.script.finish()
-    assert len(operator.saved) == 2 and step <= operator.saved[0] <= step + 4 and operator.saved[1] == 30
+def test_an_order_to_save_makes_one_checkpoint(seed: int) -> None:
+    script = _script(seed)
+    step = _ended(script, script.order(_save)).result
+    script.wait(2 * DEADLINE)
+    assert _saved(script) == [step] and 5 <= step <= 9
 
 
 @jitters
 def test_an_order_without_the_token_does_nothing(seed: int) -> None:
-    operator = Operator(seed)
-    operator.standing["order"] = None
-    operator.script.finish()
-    assert operator.saved == [30] and operator.answer == Answer(is_refused=True)
+    script = _script(seed)
+    command = _ended(script, script.order(LiveRun.stop, key=b"guess"))
+    assert command.status == 2 and "is not this run's token" in command.notes[-1]
+    script.until_event(events.Stepped, step=20)
+    assert not _saved(script) and not script.run.storage.files.list("orders")
 
 
 @jitters
-def test_the_next_coordinator_carries_an_order_out(seed: int) -> None:
-    operator = Operator(seed)
-    script = operator.script
-    script.declare("kill_coordinator")
-    operator.standing["order"] = Order("save")
-    script.until(lambda: operator.answer)
-    script.leader.kill()
-    script.elect(script.run.hosts[1])
-    operator.await_save()
-    assert 5 <= operator.saved[0] < 30
-    script.finish()
+@pytest.mark.parametrize("trouble", [_lost_stage, _lost_processes])
+def test_a_save_waits_for_the_steps_that_the_run_has_lost(seed: int, trouble: Callable[..., Heal]) -> None:
+    script = _script(seed, step=15)
+    script.declare(*_KINDS)
+    trouble(script, None)
+    command = _ended(script, script.order(_save))
+    assert command.result >= 15 and "until it has computed step 15 again" in command.notes[-1]
 
 
 @jitters
-def test_a_run_that_loses_its_state_saves_what_it_has_then(seed: int) -> None:
-    operator = Operator(seed, step=15)
-    script = operator.script
-    script.declare("kill_worker", "kill_stage")
-    operator.standing["order"] = Order("save")
-    script.until(lambda: operator.answer)
-    for worker in script.dp_groups()[0]:
-        worker.kill()
-    operator.await_save()
-    assert script.events(events.Restored) and operator.saved[0] < 15
-    script.finish()
+@pytest.mark.parametrize("trouble", [_lost_stage, _lost_processes])
+def test_a_stop_in_a_recovery_names_the_lost_steps(seed: int, trouble: Callable[..., Heal]) -> None:
+    script = _script(seed, step=15)
+    script.declare(*_KINDS)
+    trouble(script, None)
+    command = _ended(script, script.order(LiveRun.stop))
+    assert command.status == 1 and f"Steps {script.ledger.newest_step + 1} to 15 are not saved" in command.notes[-1]
+
+
+@jitters
+@pytest.mark.usefixtures("no_room_for_witnesses")
+@pytest.mark.parametrize("trouble", [_frozen, _full_store])
+def test_a_drain_that_cannot_hand_over_names_the_steps_at_stake(seed: int, trouble: Callable[..., Heal]) -> None:
+    script = _script(seed, hosts=(0, 1, 1))
+    script.declare(*_KINDS, "store_outage")
+    trouble(script, script.run.hosts[2])
+    command = _ended(script, script.order(_drain("h2")))
+    assert command.status == 1 and "Steps 1 to" in command.notes[-1]
 
 
 @jitters
@@ -105,45 +235,42 @@ def test_a_run_that_loses_its_state_saves_what_it_has_then(seed: int) -> None:
 def test_a_paused_run_saves_the_state_that_it_holds(seed: int, waits: bool, monkeypatch: pytest.MonkeyPatch) -> None:
     """With --checks all, one machine holds everything and still may not train. The second may return at any time."""
     monkeypatch.setattr(m, "Peer", partial(m.Peer, checks_all=True))
-    operator = Operator(seed)
-    script = operator.script
+    script = _script(seed)
     script.declare("kill_worker", "kill_host")
     script.run.hosts[2].kill()
     script.until_event(events.Paused)
     held = script.events(events.Stepped)[-1].step
-    operator.standing["order"] = Order("save")
-    script.until(lambda: operator.answer)
+    command = script.order(_save)
+    script.wait(1)
     if waits:
-        operator.await_save()
+        assert _ended(script, command).result == held
         script.wait(DEADLINE)
-        assert operator.saved == [held]
+        assert _saved(script) == [held]
     script.run.add_host(2)
     script.run.hosts[-1].start_workers()
-    script.finish()
-    assert held <= operator.saved[0] < 30 and not script.events(events.Restored)
+    script.until_event(events.Stepped, step=held + 5)
+    assert _ended(script, command).result >= held and not script.events(events.Restored)
 
 
 @jitters
 @pytest.mark.parametrize("host", ["h0", "h1"])
 def test_a_drain_in_a_failover_loses_no_step(seed: int, host: str) -> None:
-    operator = Operator(seed, hosts=(2, 2, 2))
-    script = operator.script
+    script = _script(seed, hosts=(2, 2, 2))
     script.declare("kill_coordinator", "stop_host")
     script.leader.kill()
-    operator.standing["order"] = Order("drain", (host,))
+    command = script.order(_drain(host))
     script.elect(script.run.hosts[1])
-    script.finish()
-    assert not script.events(events.Restored) and not script.evicted()
+    assert _ended(script, command).result == (host,)
+    script.until_event(events.Stepped, step=30)
+    assert not script.events(events.Restored) and not script.evicted() and not script.run.storage.files.list("orders")
     assert host not in {m.host_of(worker.id) for worker in script.events(events.LaidOut)[-1].workers}
 
 
 @jitters
 def test_a_stop_in_a_failover_saves_the_last_step(seed: int) -> None:
-    operator = Operator(seed)
-    script = operator.script
+    script = _script(seed)
     script.declare("kill_coordinator", "stop_host")
     script.leader.kill()
-    operator.standing["order"] = Order("stop")
+    command = script.order(LiveRun.stop)
     script.elect(script.run.hosts[1])
-    script.until(lambda: not any(worker.alive for worker in script.run.workers.values()))
-    assert operator.saved[-1] == script.events(events.Stepped)[-1].step < 30
+    assert _ended(script, command).result == _saved(script)[-1] == script.events(events.Stepped)[-1].step

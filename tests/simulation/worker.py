@@ -57,7 +57,7 @@ class Worker(Process):
         self.trainer = InstrumentedTrainer(self)
         self.trainer.misbuilds = run.scenario.kinds is WITNESSED and name == "h0-0-0" and self.world.chance(0.3)
         self._access = StateAccess()
-        identity = emergency.Run("", None, frozenset(run.profile.layer_states()), run.profile.aliases)
+        identity = emergency.Run("", run.launch, frozenset(run.profile.layer_states()), run.profile.aliases)
         store, system = WorkerClient(run.storage, self), SimulatedSystem(self)
         self._emergency = EmergencyWriter(store, identity, self.trainer, self._access, self._found_decision, system)
         self.training = Thread(self, self._train)

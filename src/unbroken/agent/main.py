@@ -2,6 +2,7 @@
 
 import math
 import random
+import signal
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from functools import partial
@@ -21,6 +22,7 @@ from unbroken.agent.joining import going_back, resuming
 from unbroken.agent.joining import startup_checks as checks
 from unbroken.agent.joining.addresses import with_addresses
 from unbroken.agent.joining.last_entry import Memory
+from unbroken.agent.joining.last_stop import WasStopped
 from unbroken.agent.joining.launch_search import Glimpse
 from unbroken.agent.joining.launch_watch import LaunchWatch
 from unbroken.agent.joining.launching import Entrance, Membership
@@ -83,7 +85,10 @@ def run_agent(
 
         # Join the live launch, or make one.
         _check_the_network(host)
-        membership = Entrance(host, memory, run.id, preflight, announcer, glimpse, began).enter()
+        try:
+            membership = Entrance(host, memory, run.id, preflight, announcer, glimpse, began).enter()
+        except WasStopped:
+            return _report_the_stop(host)
         if not isinstance(membership, Membership):
             host.retry(announcer.announce)
             return _report_the_end(host, membership)
@@ -159,6 +164,11 @@ def _report_the_end(host: Host, ending: events.Finished | events.Failed) -> int:
     if isinstance(ending, events.Failed):
         raise error_for(ending.status, ending.message)
     return 0
+
+
+def _report_the_stop(host: Host) -> int:
+    host.feed.warn("`unbroken stop` has stopped the run since this host began. The same command resumes it.")
+    return 128 + signal.SIGTERM
 
 
 def _warn_of_risks(host: Host) -> None:
@@ -267,6 +277,8 @@ def _supervise(host: Host, supervisor: Supervisor) -> int:
         refuse = going_back.refuse_to_follow_after_a_finding
         host.retry(partial(refuse, host.store, *left_behind, machine=host.settings.machine))
         supervisor.watch.look()  # A coordinator that has been fenced cannot tell its host why.
+        if supervisor.watch.is_stopped:
+            return _report_the_stop(host)
         host.feed.warn(str(supervisor.watch.error or error))
         set_urgent(False)
         raise

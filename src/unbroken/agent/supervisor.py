@@ -39,6 +39,8 @@ _WIND_UP, _MAX_WIND_UP_SECONDS = 0.1, 1.0
 """The last part of --stop-timeout, which is kept for workers and the coordinator to write their last records."""
 _LAST_RECORDS_SECONDS = 600.0  # For the coordinator of a run that has ended. It gives up a dead store by itself.
 _OVERTIME_SECONDS = 5.0  # This long after --stop-timeout, the process exits whatever it is waiting for.
+_FAREWELL = 2  # Deadlines for which a drained host tries to tell a coordinator. A failover takes less.
+_FAREWELL_SECONDS = 0.1  # Between two tries.
 _RELAY_DRAIN = 0.3  # The fraction of the deadline for which a stopping agent keeps relaying for other hosts.
 
 
@@ -104,7 +106,10 @@ class Supervisor:
         self._heartbeat_at = self._heartbeat_sent_at = 0.0
         self._incidents: dict[Incident, float] = {}
         """The recent ones, with their times."""
-        self._step = 0
+        self._step = self._highest_step = self._shown = 0
+        """The last that this host has shown, the highest, and `HostHeartbeat.shown`."""
+        self._shown_to = 0
+        self._has_left = False
         self._saved = self.candidacy.started.from_step if self.candidacy.started else 0
         self._holders: set[str] = set()
         """The workers of the last layout. Any of them may have the last copy of some state."""
@@ -140,6 +145,7 @@ class Supervisor:
         self.workers.kill_stuck()
         self._run_until(lambda: not self.workers.children, 1.2 * self._deadline)
         self._finish_checks()
+        self._say_that_it_has_left()
         self._retire_coordinator()
         self._warn_if_unsaved(handed_over, obstacles)
         self._run_until(lambda: not self.client.connections.in_use, _RELAY_DRAIN * self._deadline)
@@ -160,7 +166,11 @@ class Supervisor:
             if self._clock.now - start > self._deadline:
                 self.workers.kill_stuck(spared=() if is_saved() else self._holders)
             is_pointless = self.client.silence > 2 * self._deadline and not self.workers.may_hold_state
-            return bool(self._ended or self.watch.error) or not self.workers.children or is_pointless
+            return (
+                bool(self._ended or self.watch.error or self.watch.is_closed)
+                or not self.workers.children
+                or is_pointless
+            )
 
         timeout = self.candidacy.settings.stop_timeout
         allowed = timeout - min(_WIND_UP * timeout, _MAX_WIND_UP_SECONDS)
@@ -169,6 +179,15 @@ class Supervisor:
             self.feed.warn("Stopping without a hand-over or a checkpoint, which took longer than --stop-timeout.")
         self._run_until(lambda: False, 0.1)  # Collect the last events.
         return not self.workers.children and not self.client.is_lost
+
+    def _say_that_it_has_left(self) -> None:
+        """`unbroken drain` takes nothing else for evidence, since a host that is only frozen is missing too."""
+        self._has_left = not self.workers.children
+        is_awaited = self._has_left and self.client.must_leave == "drain" and not self._ended
+        end = self._clock.now + _FAREWELL * self._deadline * is_awaited
+        while self._clock.now < end and not (self.client.may_exit or self.watch.is_stopped or self._out_of_time):
+            self._heartbeat_at = 0.0
+            self._run_until(lambda: self.client.may_exit, _FAREWELL_SECONDS)
 
     def _warn_if_unsaved(self, handed_over: bool, obstacles: list[str]) -> None:
         goes_on = handed_over and not (self._paused or self.candidacy.owns_etcd)
@@ -259,7 +278,7 @@ class Supervisor:
         self._tend_watcher(now)
         for event in self.client.tend(now, ready):
             self._handle_event(event)
-        if self.client.must_leave and not (self._ended or self.signals.received):
+        if (self.client.must_leave or self.watch.is_stopped) and not (self._ended or self.signals.received):
             signal.raise_signal(signal.SIGTERM)
         self._tend_setbacks(now)
         # Read first: the watch looks for the run's end before it sets its error.
@@ -325,6 +344,7 @@ class Supervisor:
         self.feed.put(event)
         if isinstance(event, events.Stepped):
             self._step, self.finish.last_step = event.step, event
+            self._highest_step = max(self._highest_step, event.step)
             self.workers.setbacks.stepped(event.step)
         if isinstance(event, events.LaidOut):
             self._holders = {worker.id for worker in event.workers}
@@ -343,7 +363,10 @@ class Supervisor:
         is_frozen = self.workers.has_frozen_worker(now)
         heartbeat = replace(heartbeat, setbacks=self.workers.setbacks.current, has_frozen_worker=is_frozen)
         heartbeat = replace(heartbeat, checks=self._checks, has_finished=isinstance(self._ended, events.Finished))
-        heartbeat = replace(heartbeat, is_starting=self.watch.is_starting)
+        if self.client.is_lost or self.client.seen.generation != self._shown_to:
+            # Only then, since a heartbeat that has nothing new is much cheaper.
+            self._shown, self._shown_to = self._highest_step, self.client.seen.generation
+        heartbeat = replace(heartbeat, is_starting=self.watch.is_starting, shown=self._shown, has_left=self._has_left)
         self.client.connections.send(heartbeat, now, self.client.is_lost)
 
 

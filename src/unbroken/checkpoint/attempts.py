@@ -90,7 +90,8 @@ def commit(
     """
 
     def is_open(state: LedgerState) -> bool:
-        return all(may_be_committed(state, manifest.step, attempt) for attempt in {seq, *manifest.attempts})
+        own = {seq, *manifest.attempts}
+        return ledger.may_save(state) and all(may_be_committed(state, manifest.step, attempt) for attempt in own)
 
     state = ledger.update(lambda _: (), just_read)  # The ledger must exist before a manifest that names it.
     if is_open(state):

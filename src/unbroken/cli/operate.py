@@ -21,9 +21,9 @@ def register(add_command: AddCommand) -> None:
 
 
 def _live_run(args: Namespace) -> "LiveRun":
-    from unbroken.observe.operating import LiveRun
+    from unbroken.observe.operating import open_live_run
 
-    return LiveRun(args.dir, lambda note: print(f"unbroken: {note}", file=sys.stderr))
+    return open_live_run(args.dir, lambda note: print(f"unbroken: {note}", file=sys.stderr))
 
 
 def _save(args: Namespace) -> int:
@@ -33,7 +33,10 @@ def _save(args: Namespace) -> int:
 
 
 def _stop(args: Namespace) -> int:
+    from unbroken.observe.operating import await_exit
+
     step = _live_run(args).stop()
+    await_exit(args.dir)
     print(f"stopped, with the checkpoint of step {step}" if step else "stopped, with no checkpoint")
     return 0
 

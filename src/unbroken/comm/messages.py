@@ -1035,6 +1035,10 @@ class HostHeartbeat(_Message, frozen=True, omit_defaults=True):
     """Whether the host has heard that the run has finished. Its workers then exit on purpose."""
     is_starting: bool = False
     """Whether etcd may still count the host among those that are starting."""
+    shown: int = 0
+    """The highest step that the host had shown when it last lacked a coordinator. No worker may be left to know."""
+    has_left: bool = False
+    """Whether the host is exiting, and has no worker left."""
 
 
 class RouteTable(msgspec.Struct, frozen=True):
@@ -1074,6 +1078,9 @@ class ShortHostHeartbeat(_Message, frozen=True):
     pulse: Pulse
 
 
+Leave = Literal["stop", "drain"]
+
+
 class EventBatch(_Message, frozen=True, omit_defaults=True):
     """Events for an agent to display. With none, it is the coordinator's heartbeat."""
 
@@ -1093,8 +1100,10 @@ class EventBatch(_Message, frozen=True, omit_defaults=True):
     """`HostHeartbeat.sent` of the heartbeat that this answers. A host behind a relay needs none."""
     rank: Rank | None = None
     """The coordinator's, in an answer to a heartbeat."""
-    must_leave: bool = False
-    """Whether the user has ordered this host to stop, as after SIGTERM."""
+    must_leave: Leave | None = None
+    """The order by which this host must stop, as after SIGTERM."""
+    may_exit: bool = False
+    """Whether the store has the word of this drained host that it has left."""
     take_over: int = 0
     """If set, a host without workers may replace the claim that etcd has at this revision."""
 

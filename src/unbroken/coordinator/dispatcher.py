@@ -50,6 +50,8 @@ class Dispatcher:
         self.read_clock: Callable[[], float] = lambda: self._ticked_at
         self._backlog = Backlog(deadline)
         self.take_reply: Callable[[m.StoreReply], None] = lambda _: None
+        self.hear_host: Callable[[m.HostHeartbeat], bool] = lambda _: False
+        """Returns `EventBatch.may_exit`."""
         self.take_proof_request: Callable[[m.ProofRequest, Callable[[m.Proof], None]], None] = lambda *_: None
 
     def tick(self, now: float, wall_clock: Callable[[], float], busy: float) -> None:
@@ -220,8 +222,9 @@ class Dispatcher:
             coordinator.watchers.takes_turns = self.relays.table.turns > 1
             coordinator.mandate.has_relays = bool(self.relays.table.relays)
             coordinator.hear_host(heartbeat)
+            may_exit = self.hear_host(heartbeat)
             self.subscribers.time, watch = self._membership.elapsed, coordinator.watchers.answer(heartbeat)
-            self.subscribers.hear(route, heartbeat, self._membership.now, present, watch, coordinator.rank)
+            self.subscribers.hear(route, heartbeat, self._membership.now, present, watch, coordinator.rank, may_exit)
             coordinator.expect(self.subscribers.workers)
             coordinator.hear_checks(heartbeat.host, heartbeat.checks, heartbeat.workers)
             coordinator.hear_setbacks(heartbeat.host, heartbeat.setbacks)

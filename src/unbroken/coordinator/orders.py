@@ -2,13 +2,17 @@
 
 `save` makes a checkpoint due, as --save-every does. `stop` and `drain` have hosts send themselves SIGTERM, and
 stopping.py does the rest. Each review acts on all standing orders again, so a lost message costs only time.
+
+The coordinator only states facts in its answers. Whether an order has succeeded is decided in observe/debts.py.
 """
 
 from collections.abc import Collection, Mapping
 
-from unbroken.checkpoint.records.orders import Order
-from unbroken.checkpoint.records.run import Answer
-from unbroken.comm.messages import Work
+from msgspec.structs import replace
+
+from unbroken.checkpoint.records.orders import Answer, Order
+from unbroken.checkpoint.records.run import Status
+from unbroken.comm.messages import HostHeartbeat, Leave, Work, host_of
 from unbroken.coordinator.coordinator import Coordinator
 
 _GATHERING = 2
@@ -18,28 +22,64 @@ _GATHERING = 2
 class Orders:
     def __init__(self, coordinator: Coordinator) -> None:
         self._coordinator = coordinator
-        self.answers: dict[str, Answer] = {}
-        """For the status, by the orders' names."""
-        self._is_told_to_stop = False
+        self._standing: Mapping[str, Order | None] = {}
+        self._owed: dict[str, int] = {}
+        """By the orders' names. These steps never fall."""
+        self._left: set[str] = set()
+        """The hosts that have said that they are exiting, and have no worker left."""
+        self._shown = 0
+        """The highest step that hosts have shown, or an earlier status."""
+
+    @property
+    def reached(self) -> int:
+        """The highest step that this launch has reported, even if it has lost that step since."""
+        return max(self._coordinator.log.reached, self._shown)
+
+    @property
+    def stop_owes(self) -> int | None:
+        """None unless a stop stands."""
+        owed = (self._owes(name, order) for name, order in self._of_kind("stop").items())
+        return max(owed, default=None)
 
     @property
     def have_ended_the_run(self) -> bool:
         """Whether a stop stands and every step is saved. A host that is only frozen obeys that stop when it wakes."""
         log = self._coordinator.log
-        return self._is_told_to_stop and log.progress == log.saved
+        return self.stop_owes is not None and log.progress == log.saved
 
-    def review(self, standing: Mapping[str, Order | None], hosts: Collection[str]) -> set[str]:
-        """Call this every second or so. Returns those of the connected `hosts` that must leave."""
+    @property
+    def drained(self) -> set[str]:
+        """The hosts that a standing order drains."""
+        return {host for order in self._of_kind("drain").values() for host in order.hosts}
+
+    def added_to(self, status: Status) -> Status:
+        answers = {name: self._answer(name, order) for name, order in self._standing.items()}
+        return replace(status, answers=answers, reached=self.reached, stop_owes=self.stop_owes)
+
+    def inherit(self, status: Status) -> None:
+        """Takes the last status of an earlier coordinator of this launch."""
+        self._shown = max(self._shown, status.reached)
+        for answer in (status.answers or {}).values():
+            self._left.update(answer.left)
+
+    def hear_host(self, heartbeat: HostHeartbeat) -> None:
+        self._shown = max(self._shown, heartbeat.shown)
+        if not heartbeat.has_left or heartbeat.host in self._left:
+            return
+        for name, order in self._of_kind("drain").items():
+            if heartbeat.host in order.hosts:
+                self._owed[name] = self._owes(name, order)
+        self._left.add(heartbeat.host)
+
+    def review(self, standing: Mapping[str, Order | None], hosts: Collection[str]) -> dict[str, Leave]:
+        """Call this every second or so. Returns those of the connected `hosts` that must leave, and why."""
         if not self._has_gathered():
-            return set()
-        self.answers = {name: self._answer(name, order) for name, order in standing.items()}
-        orders = {name: order for name, order in standing.items() if order}
-        to_save = [self.answers[name].step or 0 for name, order in orders.items() if order.kind == "save"]
-        self._coordinator.checkpointing.order(any(max(step, 1) > self._coordinator.log.saved for step in to_save))
-        self._is_told_to_stop = any(order.kind == "stop" for order in orders.values())
-        if self._is_told_to_stop:
-            return set(hosts)
-        return {host for order in orders.values() for host in order.hosts}.intersection(hosts)
+            return {}
+        self._standing = standing
+        self._owed = {name: self._owes(name, order) for name, order in standing.items() if order}
+        self._coordinator.checkpointing.order(self._wants_a_checkpoint())
+        leaving: dict[str, Leave] = dict.fromkeys(hosts if self._of_kind("stop") else (), "stop")
+        return leaving | dict.fromkeys(self.drained.intersection(hosts), "drain")
 
     def _has_gathered(self) -> bool:
         """A new coordinator must not stop the first hosts that have found it, and take that for the end of the run."""
@@ -47,20 +87,31 @@ class Orders:
         is_overdue = coordinator.membership.now > _GATHERING * coordinator.config.deadline
         return bool(coordinator.commit.laid_out or coordinator.commit.paused or is_overdue)
 
+    def _of_kind(self, kind: str) -> dict[str, Order]:
+        return {name: order for name, order in self._standing.items() if order and order.kind == kind}
+
+    def _owes(self, name: str, order: Order) -> int:
+        """A save owes the steps before it. A stop or a drain also owes those that come until its hosts have left."""
+        is_settled = name in self._owed and order.kind != "stop" and self._left.issuperset(order.hosts)
+        return max(order.step, self._owed.get(name, 0), 0 if is_settled else self.reached)
+
+    def _wants_a_checkpoint(self) -> bool:
+        """A run that has gone back first computes the steps again. A paused one saves whatever it holds."""
+        commit, saved = self._coordinator.commit, self._coordinator.log.saved
+        if commit.paused:
+            return any(owed > saved for owed in self._owed.values())
+        return any(saved < max(self._owed[name], 1) <= commit.state.step + 1 for name in self._of_kind("save"))
+
     def _answer(self, name: str, order: Order | None) -> Answer:
         if order is None:
             return Answer(is_refused=True)
-        earlier, held = self.answers.get(name), self._held_step()
-        if earlier is None:
-            return Answer(step=held)
-        if order.kind != "save" or held is None:
-            return earlier
-        # If the run has lost its state since, it saves what it has now, and does not first compute those steps again.
-        return Answer(step=held if earlier.step is None else min(earlier.step, held))
+        left = tuple(host for host in order.hosts if host in self._left)
+        return Answer(step=self._owes(name, order), held=self._held_without(order.hosts), left=left)
 
-    def _held_step(self) -> int | None:
-        """The step that a checkpoint could have now: 0 if there is none, and None while a recovery has yet to tell."""
-        commit = self._coordinator.commit
-        if isinstance(self._coordinator.command, Work):
-            return commit.state.step
-        return commit.held_in_pause if commit.paused else None
+    def _held_without(self, hosts: Collection[str]) -> int | None:
+        coordinator = self._coordinator
+        if coordinator.commit.paused:
+            return coordinator.commit.held_in_pause
+        needed = {coordinator.config.agent, *map(host_of, coordinator.round.members)}
+        is_training = isinstance(coordinator.command, Work) and needed.isdisjoint(hosts)
+        return coordinator.commit.state.step if is_training else None

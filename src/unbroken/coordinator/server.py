@@ -5,6 +5,7 @@ import math
 import os
 import secrets
 import socket
+import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -15,6 +16,7 @@ import zmq
 from msgspec.structs import replace
 
 from unbroken import events
+from unbroken.checkpoint.ledger import Ledger
 from unbroken.checkpoint.records.logs import highest_term
 from unbroken.checkpoint.records.orders import Order, OrderBox, order_key
 from unbroken.checkpoint.records.run import Status, open_registered, read_status
@@ -25,6 +27,7 @@ from unbroken.comm import messages as m
 from unbroken.comm import timings
 from unbroken.comm.etcd import Etcd
 from unbroken.comm.listener import Listener, open_listener
+from unbroken.comm.optional_work import Work, begin, in_background
 from unbroken.comm.sockets import Keys, Network, encode, has_message
 from unbroken.comm.system import REAL_SYSTEM, Inbox
 from unbroken.coordinator.config import CoordinatorConfig
@@ -83,12 +86,17 @@ def stand(candidacy: Candidacy, agent: socket.socket) -> None:
         agent.send(encode(Resigned(generation=0, lacks_port=True)))
         raise
     store = open_registered(settings.directory, credentials.run)
+    patience = settings.deadline / 10
+    is_closed = begin("ask", lambda _: _is_closed(Ledger(store), credentials.launch))
+    stored_term = _ask(None, partial(highest_term, store), patience)
     # Falling back to 0 is safe: a worker that has seen a later term makes this coordinator resign.
-    term = max(candidacy.term, _ask(0, partial(highest_term, store), settings.deadline / 10)) + 1
+    term = max(candidacy.term, stored_term or 0) + 1
     generation = m.first_generation(term, secrets.randbits(32))
     if m.timeline_of(generation) > candidacy.timeline:  # The run has gone back. This tells the agent so.
         agent.send(encode(Resigned(generation)))
         return
+    if _outcome(False, is_closed, 0.0 if stored_term is None else patience):
+        return  # This host has missed a stop, and is about to find that out too.
     etcd = Etcd(settings.etcd, timeout=max(1.0, settings.deadline / 5), token=credentials.token)
     etcd.logins = candidacy.etcd_logins
     election = Election(etcd, credentials.run, keys)
@@ -115,15 +123,17 @@ def _for_the_crowd(candidacy: Candidacy, crowd: Crowd) -> Candidacy:
 
 def _ask(default: T, request: Callable[[], T], seconds: float) -> T:
     """The result of a request to the store or etcd, or `default` if it fails or takes more than `seconds`."""
-    found = [default]
+    return _outcome(default, begin("ask", lambda _: request()), seconds)
 
-    def read() -> None:
-        with suppress(UnbrokenError):
-            found.append(request())
 
-    thread = REAL_SYSTEM.start("ask", read)
-    thread.join(seconds)
-    return found[-1]
+def _outcome(default: T, work: Work[T], seconds: float) -> T:
+    with suppress(UnbrokenError, OSError):
+        return work.outcome(seconds)
+    return default
+
+
+def _is_closed(ledger: Ledger, launch: str) -> bool:
+    return ledger.read().has_closed(launch)
 
 
 class _BusyTimer:
@@ -174,6 +184,7 @@ class _Server:
         self._candidacy, self._lease, self._agent = candidacy, lease, agent
         last = _ask(None, partial(read_status, store), candidacy.settings.deadline / 10) if candidacy.started else None
         self._coordinator = Coordinator(_config(candidacy, claim.generation, last))
+        self._orders = Orders(self._coordinator)
         self._inbox, self._listener, self._poller = Inbox(), listener, zmq.Poller()
         self._store = BorrowedStore(store, self._send_request, request_seconds(candidacy.settings.deadline))
         self._storage = StorageThread(
@@ -182,12 +193,16 @@ class _Server:
             self._inbox.post,
             candidacy.credentials.launch,
             candidacy.settings.retracts_to,
+            self._orders.inherit,
         )
         self._dispatcher = Dispatcher(candidacy, self._coordinator, lease, self._listener, claim.address)
         self._subscribers, self._dispatcher.read_clock = self._dispatcher.subscribers, time.monotonic
         self._proofs = ProofReader(store, self._inbox.post, self._coordinator.lenders, self._send_request)
         self._dispatcher.take_reply, self._dispatcher.take_proof_request = self._take_reply, self._proofs.take_request
-        self._orders = Orders(self._coordinator)
+        self._dispatcher.hear_host = self._hear_host
+        self._farewells: dict[str, threading.Event] = {}
+        """By drained host. Each is set once the status says that the host has left."""
+        self._is_closed = partial(_is_closed, Ledger(self._store), candidacy.credentials.launch)
         self._leave_at: float | None = None
         self._host_is_stopping = False
         self._resigned = False
@@ -205,7 +220,7 @@ class _Server:
             poller.register(source, zmq.POLLIN)
         self._lease.keep(lambda term: self._inbox.post(partial(self._resign, term)))
         if not self._candidacy.owns_etcd:
-            REAL_SYSTEM.start("crowd", self._count_the_crowd)
+            in_background("crowd", self._count_the_crowd)
         REAL_SYSTEM.start("orders", self._read_orders)
         tick_ms = min(math.ceil(1000 * deadline / _TICKS_PER_DEADLINE), _MAX_TICK_MS)
         last, busy = time.monotonic(), _BusyTimer()
@@ -214,6 +229,8 @@ class _Server:
             ready = dict(poller.poll(1 if listener.calling else tick_ms))
             if term := self._lease.rival_after_pause(time.monotonic() - last):
                 return self._resign(term)  # This process was frozen, so closed connections are not deaths.
+            if time.monotonic() - last > CHECK_SECONDS and _ask(False, self._is_closed, deadline / 10):
+                return self._resign_for_a_stop()  # A successor has come and gone.
             now = time.monotonic()  # Read only now, or a slow etcd would look like another freeze.
             self._resumed_at, last = now if now - last > _FREEZE * deadline else self._resumed_at, now
             if now - self._resumed_at > deadline:
@@ -270,7 +287,24 @@ class _Server:
         while True:
             time.sleep(CHECK_SECONDS)
             with suppress(UnbrokenError):
-                self._inbox.post(partial(self._obey, box.read()))
+                standing = box.read()
+                if standing and self._is_closed():
+                    self._inbox.post(self._resign_for_a_stop)
+                    return
+                self._inbox.post(partial(self._obey, standing))
+
+    def _hear_host(self, heartbeat: m.HostHeartbeat) -> bool:
+        """Returns whether the host may exit. Until the store has its word, it must repeat that to any successor."""
+        self._orders.hear_host(heartbeat)
+        if not (heartbeat.has_left and heartbeat.host in self._orders.drained):
+            return False
+        if heartbeat.host not in self._farewells:
+            self._storage.status = self._status()
+            self._farewells[heartbeat.host] = self._storage.flush()
+        return self._farewells[heartbeat.host].is_set()
+
+    def _resign_for_a_stop(self) -> None:
+        self._resign(m.term_of(self._coordinator.config.generation))
 
     def _obey(self, standing: dict[str, Order | None]) -> None:
         self._subscribers.tell_to_leave(self._orders.review(standing, self._subscribers.names))
@@ -378,12 +412,14 @@ class _Server:
         if self._coordinator.ended:
             return self._subscribers.has_been_told(now - self._leave_at)
         needed = self._coordinator.membership.leaving or self._coordinator.owes_checkpoint()
+        if self._is_last and now - self._leave_at < self._coordinator.config.deadline:
+            others = set(self._subscribers.names) - {self._candidacy.agent}
+            needed = needed or not self._orders.drained.isdisjoint(others)  # No successor would hear their last word.
         return now > self._leave_at and not needed
 
     def _status(self, stopped: bool = False) -> Status:
         table, etcd = self._dispatcher.relays.table, self._candidacy.settings.etcd
         status = describe(self._coordinator, time.time(), table, etcd, stopped)
         hosts = sorted({*self._subscribers.names, *map(m.host_of, self._coordinator.membership.live)})
-        return replace(
-            status, launch=self._candidacy.credentials.launch, hosts=tuple(hosts), answers=self._orders.answers
-        )
+        status = replace(status, launch=self._candidacy.credentials.launch, hosts=tuple(hosts))
+        return self._orders.added_to(status)

@@ -73,6 +73,11 @@ class StepLog:
         return max(self._agreed, self.saved)
 
     @property
+    def reached(self) -> int:
+        """Like `progress`, but also counts what earlier coordinators have reported, as far as the workers know."""
+        return max(self.progress, self._recorded, max(self._unrecorded, default=0))
+
+    @property
     def held_out(self) -> int:
         """The hash of the held-out set, as the run's evaluations have found it. 0 if none has."""
         return self._held_out or self.earlier.held_out

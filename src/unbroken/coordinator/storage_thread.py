@@ -65,8 +65,10 @@ class StorageThread:
         post: Callable[[Callable[[], None]], None],
         launch: str | None = None,
         retracts_to: int | None = None,
+        inherit: Callable[[Status], None] = lambda _: None,
     ) -> None:
-        """`post` schedules a call on the coordinator's own thread."""
+        """`post` schedules a call on the coordinator's own thread. `inherit` gets the launch's last status there."""
+        self._launch, self._inherit = launch, inherit
         self.status: Status | None = None
         """Written with the next flush."""
         self._timeline = timeline_of(coordinator.config.generation)
@@ -339,6 +341,8 @@ class StorageThread:
             return
         if (status := read_written_status(self._store)) and status.live and status.layout:
             self._post(partial(self._coordinator.open_checks.was_live, status.layout, status.time))
+        if status and status.launch == self._launch:
+            self._post(partial(self._inherit, status))
         self._post(partial(self._coordinator.read_ledger, self._ledger.read()))
         self._has_read_status = True
 

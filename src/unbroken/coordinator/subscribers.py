@@ -1,13 +1,13 @@
 """Publishes the run's events to the hosts, and repeats them for a host that has missed some."""
 
 from collections import deque
-from collections.abc import Callable, Collection, Container
+from collections.abc import Callable, Collection, Container, Mapping
 from dataclasses import dataclass
 from itertools import islice
 
 from msgspec.structs import replace
 
-from unbroken.comm.messages import EventBatch, HostHeartbeat, Rank, SequenceNumber, Watch
+from unbroken.comm.messages import EventBatch, HostHeartbeat, Leave, Rank, SequenceNumber, Watch
 from unbroken.comm.timings import timeout_scale
 from unbroken.coordinator.relays import Relays
 from unbroken.events import Event, Stepped
@@ -65,11 +65,13 @@ class Subscribers:
         after = SequenceNumber(self._generation, self._count)
         self._send(self._hosts[host].route, EventBatch(after, (), hosts=self.size, time=self.time, take_over=revision))
 
-    def tell_to_leave(self, hosts: Collection[str]) -> None:
+    def tell_to_leave(self, hosts: Mapping[str, Leave]) -> None:
         after = SequenceNumber(self._generation, self._count)
-        batch = EventBatch(after, (), hosts=self.size, time=self.time, must_leave=True)
-        for host in hosts:
-            self._send(self._hosts[host].route, batch)
+        batches = {
+            why: EventBatch(after, (), hosts=self.size, time=self.time, must_leave=why) for why in hosts.values()
+        }
+        for host, why in hosts.items():
+            self._send(self._hosts[host].route, batches[why])
 
     def publish(self, event: Event) -> None:
         self._unsent.append(replace(event, examples=None) if isinstance(event, Stepped) else event)
@@ -107,6 +109,7 @@ class Subscribers:
         present: tuple[Event, ...],
         watch: Watch | None = None,
         rank: Rank | None = None,
+        may_exit: bool = False,
     ) -> None:
         """Answers a heartbeat with the events that the host has missed. A new host gets the `present` events."""
         known = self._hosts.get(heartbeat.host)
@@ -129,7 +132,8 @@ class Subscribers:
         start_relay = heartbeat.relay == "" and heartbeat.host in self._relays.appointed
         after = SequenceNumber(self._generation, start)
         echo = heartbeat.sent if heartbeat.watcher_address else None  # A relay gets equal answers only once.
-        self._send(route, EventBatch(after, missed, True, self.size, table, start_relay, watch, self.time, echo, rank))
+        batch = EventBatch(after, missed, True, self.size, table, start_relay, watch, self.time, echo, rank)
+        self._send(route, replace(batch, may_exit=True) if may_exit else batch)
 
     def review_relays(self, now: float, resumed_at: float) -> None:
         """No relay counts as silent for a delay of the coordinator's own, which ended at `resumed_at`."""

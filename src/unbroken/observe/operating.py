@@ -1,29 +1,35 @@
 """`unbroken save`, `stop` and `drain`: each places an order in the store, and follows the run until it is carried out.
 
 They need no connection to the run. So they work wherever the store does, and a failover only makes them wait.
+debts.py has the rule by which an order succeeds.
 """
 
 import secrets
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 
 from unbroken.agent.joining import beacon
 from unbroken.agent.joining.order_keys import find_order_key
 from unbroken.agent.joining.startup_checks import is_locked
 from unbroken.agent.processes.worker_processes import machine_name
-from unbroken.checkpoint import ledger
-from unbroken.checkpoint.ledger.changes import KeepForGood
-from unbroken.checkpoint.records.orders import Order, OrderBox
-from unbroken.checkpoint.records.run import Answer, Status, open_registered, read_written_status
-from unbroken.checkpoint.store import StoreError
+from unbroken.checkpoint.ledger import Ledger, LedgerState
+from unbroken.checkpoint.ledger.changes import Change, End, KeepForGood, Stop
+from unbroken.checkpoint.records.orders import Order, OrderBox, OrderKind
+from unbroken.checkpoint.records.run import Status, open_registered, read_written_status
+from unbroken.checkpoint.store import Store, StoreError
 from unbroken.checkpoint.store.timeouts import for_host
 from unbroken.comm.messages import host_of
+from unbroken.comm.system import REAL_SYSTEM, System
 from unbroken.errors import Refused, UnbrokenError
+from unbroken.observe.debts import Debt
 from unbroken.observe.history import open_run
+from unbroken.observe.status import StatusReport
 from unbroken.observe.status import status as status_report
 
 # All in seconds.
+PATIENCE = 30.0  # For so long an order waits for a lost host that it needs, which may be only frozen or cut off.
 _POLL = 0.2
 _SILENCE = 3.0  # A live run writes its status or its beacon every second. After this long, `status` is asked.
 _ARRIVAL = 3.0  # A host that has just joined, or has yet to find a new coordinator, is in the status after this long.
@@ -31,99 +37,121 @@ _EXIT = 10.0  # At most so long, `unbroken run` takes to exit after it has recor
 _LISTED_HOSTS = 50
 
 
-class LiveRun:
-    """The launch that has the run in `directory`. `tell` is given notes for the user."""
+def open_live_run(directory: str, tell: Callable[[str], None]) -> "LiveRun":
+    run = open_run(directory)[1].id
+    store = for_host(open_registered(directory, run))
+    return LiveRun(directory, store, partial(find_order_key, run), partial(status_report, directory), tell)
 
-    def __init__(self, directory: str, tell: Callable[[str], None]) -> None:
-        run = open_run(directory)[1].id
-        self._directory, self._tell, self._told = directory, tell, set[str]()
-        self._store = for_host(open_registered(directory, run))
-        self._ledger = ledger.Ledger(self._store)
+
+def await_exit(directory: str) -> None:
+    """So that the command after a `stop` can be a resume."""
+    end = time.monotonic() + _EXIT
+    while is_locked(directory) and time.monotonic() < end:
+        time.sleep(_POLL / 4)
+
+
+class LiveRun:
+    """The launch that has the run in `directory`. It takes one order."""
+
+    def __init__(
+        self,
+        directory: str,
+        store: Store,
+        key_of_launch: Callable[[str], bytes],
+        diagnose: Callable[[], StatusReport],
+        tell: Callable[[str], None],
+        system: System = REAL_SYSTEM,
+    ) -> None:
+        """`diagnose` says whether a silent run is dead. `tell` is given notes for the user."""
+        self._store, self._ledger, self._system = store, Ledger(store), system
+        self._key_of_launch, self._diagnose = key_of_launch, diagnose
+        self._tell, self._told = tell, set[str]()
         self._not_live = Refused(f"No run is live in {directory}. `unbroken status` shows how it has ended.")
-        state, status = self._ledger.read(), read_written_status(self._store)
-        if state.launch is None or (status and status.launch == state.launch.id and not status.live):
+        self._state, status = self._ledger.read(), read_written_status(store)
+        launch = self._state.launch
+        if launch is None or self._state.has_closed(launch.id):
             raise self._not_live
-        self._launch, self._timeline = state.launch.id, state.timeline
-        self._name = secrets.token_hex(8)
-        self._run = run
-        self._answer: Answer | None = None
+        self._launch, self._timeline = launch.id, self._state.timeline
+        self._status = status if status and status.launch == launch.id else None
+        if self._status and not self._status.live:
+            raise self._not_live
+        self._has_shown_life = False
         self._ending = ""
         """The state in which the launch has ended, once it has."""
 
     def save(self, keep: bool) -> int:
-        """Returns the step of a durable checkpoint, which has every step that the run held when it got the order."""
-        is_paused = False
-        with self._standing(Order("save")):
-            for status in self._statuses():
-                is_paused = status.state == "paused"
-                if self._is_late_enough(self._saved_step) and (self._saved_step or is_paused):
+        """Returns the step of a durable checkpoint, which has every step that the run had reported."""
+        with self._standing("save") as debt:
+            for status in self._statuses(debt):
+                if debt.is_saved(self._state) and (self._state.newest_step or status.state == "paused"):
                     break
-        if self._answer is None:
-            raise self._not_live
 
-        def decide(state: ledger.LedgerState) -> list[KeepForGood]:
+        def decide(state: LedgerState) -> list[KeepForGood]:
             """It is the newest checkpoint that is kept, since any other may be pruned at this very moment."""
-            if state.doubt or state.timeline != self._timeline:
-                raise UnbrokenError("The run has found a wrong result, or has gone back. See `unbroken status`.")
-            if not (state.newest_step and self._is_late_enough(state.newest_step)):
-                why = f"has ended before it saved ({self._ending})" if self._ending else "has no state to save"
-                raise UnbrokenError(f"The run {why}. {self._describe_saved()}")
+            self._require_saved(debt, state)
+            if not state.newest_step:
+                raise UnbrokenError("The run has no state to save. It has no checkpoint.")
             return [KeepForGood(state.newest_step)] if keep and not state.checkpoints[-1].is_permanent else []
 
-        step = self._ledger.update(decide).newest_step  # This also makes sure that the entry is durable.
-        if is_paused and not self._answer.step:
-            self._tell("The run is paused, and has no whole state that is later than its newest checkpoint.")
-        return step
+        return self._ledger.update(decide).newest_step  # This also makes sure that the entry is durable.
 
     def stop(self) -> int:
         """Returns the step that a resume begins with."""
-        must_save = 0
-        with self._standing(Order("stop")):
-            for _ in self._statuses():
-                must_save = max(must_save, (self._answer and self._answer.step) or 0)
-        if self._answer is None and self._ending != "stopped":
-            raise self._not_live
-        step = self._ledger.append().newest_step
-        if self._ending == "failed" or step < must_save or (self._ending == "dead" and not must_save):
-            raise UnbrokenError(f"The run has ended, but not with a checkpoint for this stop. {self._describe_saved()}")
-        end = time.monotonic() + _EXIT
-        while is_locked(self._directory) and time.monotonic() < end:  # So that the next command can be a resume.
-            time.sleep(_POLL / 4)
-        return step
+        with self._standing("stop") as debt:
+            for _ in self._statuses(debt):
+                pass
+
+        def decide(state: LedgerState) -> list[Change]:
+            """The coordinator records the stop, unless it dies first, or leaves the checkpoint to the workers."""
+            if stop := state.stop_of(self._launch):  # It may be another operator's.
+                debt.is_accepted, debt.step = True, max(debt.step, stop.step)
+            self._require_saved(debt, state)
+            if self._ending == "failed":
+                raise UnbrokenError(f"The run has failed. {debt.describe(state)}")
+            if stop or self._ending == "finished":
+                return []
+            if state.launch is None or state.launch.id != self._launch:
+                raise UnbrokenError("Other hosts have launched the run anew before it had stopped. Stop it again.")
+            now, step = time.time(), state.newest_step
+            generation = self._status.generation if self._status else 0
+            return [End("stopped", now, generation, step, state.launch.steps, step), Stop(self._launch, step, now)]
+
+        state = self._ledger.update(decide)
+        is_resumed = state.launch and state.launch.id != self._launch
+        return debt.step if is_resumed and self._ending != "finished" else state.newest_step
 
     def drain(self, name: str) -> tuple[str, ...]:
         """Returns the hosts that have left. A machine's name stands for all of its hosts."""
         hosts = self._hosts_named(name)
-        with self._standing(Order("drain", hosts)):
-            for status in self._statuses():
-                has_left = self._answer is not None and set(hosts).isdisjoint(status.hosts)
-                if has_left and status.state in ("training", "paused"):
+        with self._standing("drain", hosts) as debt:
+            for status in self._statuses(debt):
+                if debt.have_hosts_left() and debt.is_safe(self._state) and status.state in ("training", "paused"):
                     if status.state == "paused":
                         self._tell(f"The run is paused. {status.detail}")
+                    if debt.is_saved(self._state):
+                        self._ledger.append()  # An entry can be read before it is durable.
                     return hosts
-        if self._answer is None and self._ending != "stopped":
-            raise self._not_live
-        if self._ending not in ("stopped", "finished"):
-            raise UnbrokenError(f"The run has ended during the hand-over ({self._ending}). {self._describe_saved()}")
-        self._tell(f"The run has {self._ending}. {self._describe_saved()}")
+        state = self._ledger.append()
+        self._require_saved(debt, state)
+        has_released_all = self._ending == "finished" or state.stop_of(self._launch)
+        if not (has_released_all or (self._ending == "stopped" and debt.left.issuperset(hosts))):
+            raise UnbrokenError(f"The run has ended during the hand-over ({self._ending}). {debt.describe(state)}")
+        self._tell(f"The run has {self._ending}. {debt.describe(state)}")
         return hosts
 
-    @property
-    def _saved_step(self) -> int:
-        return state.newest_step if (state := self._ledger.last_read) else 0
-
-    def _describe_saved(self) -> str:
-        return f"Its newest checkpoint has step {self._saved_step}." if self._saved_step else "It has no checkpoint."
-
-    def _is_late_enough(self, step: int) -> bool:
-        """Whether a checkpoint of `step` does what `save` has ordered."""
-        wanted = self._answer.step if self._answer else None
-        return self._ending == "finished" or (wanted is not None and step >= wanted)
+    def _require_saved(self, debt: Debt, state: LedgerState) -> None:
+        if not (debt.is_accepted or self._has_shown_life):
+            raise self._not_live
+        if state.doubt or state.timeline != self._timeline:
+            raise UnbrokenError("The run has found a wrong result, or has gone back. See `unbroken status`.")
+        if not (debt.is_saved(state) or self._ending == "finished"):
+            when = "it saved" if debt.is_accepted else "it read the order"
+            raise UnbrokenError(f"The run has ended ({self._ending}) before {when}. {debt.describe(state)}")
 
     def _hosts_named(self, name: str) -> tuple[str, ...]:
         """`name` is that of a host, of one of its workers, or of its machine."""
         first: Status | None = None
-        for status in self._statuses():
+        for status in self._statuses(None):
             workers = status.layout.workers if status.layout else ()
             named = {name, *(host_of(worker.id) for worker in workers if name in (worker.id, worker.host))}
             machine = machine_name(name)
@@ -136,62 +164,84 @@ class LiveRun:
         raise self._not_live
 
     @contextmanager
-    def _standing(self, order: Order) -> Iterator[None]:
+    def _standing(self, kind: OrderKind, hosts: tuple[str, ...] = ()) -> Iterator[Debt]:
         """An order to leave stays once it has been accepted, for the sake of a host that is frozen or cut off."""
-        box = OrderBox(self._store, self._launch, find_order_key(self._run, self._launch))
+        order = Order(kind, hosts, self._status.reached if self._status else 0)
+        debt = Debt(order, secrets.token_hex(8))
+        box = OrderBox(self._store, self._launch, self._key_of_launch(self._launch))
+        is_refused = False
         try:
-            box.place(self._name, order)
-            yield
+            box.place(debt.name, order)
+            yield debt
+        except Refused:  # Its exit status says that nothing changes.
+            is_refused = True
+            raise
         finally:
-            if order.kind == "save" or self._answer is None:
+            is_awaited = kind == "stop" or not debt.left.issuperset(hosts)
+            if is_refused or not (debt.is_accepted and is_awaited):
                 with suppress(StoreError):
-                    box.withdraw(self._name)
+                    box.withdraw(debt.name)
 
-    def _statuses(self) -> Iterator[Status]:
-        """Yields the launch's status again and again, and notes the answer in it. Ends when the launch does."""
+    def _statuses(self, debt: Debt | None) -> Iterator[Status]:
+        """Yields the launch's status again and again, and notes it in `debt`. Ends when the launch does."""
         signs: object = None
-        changed_at = time.monotonic()
+        changed_at = unhindered_at = self._system.monotonic()
         while not self._ending:
             try:
-                status = self._look()
-                if signs != (signs := (status and status.time, beacon.read(self._store, self._launch))):
-                    changed_at = time.monotonic()
-                elif time.monotonic() - changed_at > _SILENCE and not self._ending:
-                    self._ending, changed_at = self._ending_in_silence(), time.monotonic()
+                status = self._look(debt)
+                earlier, signs = signs, (status and status.time, beacon.read(self._store, self._launch))
+                if signs != earlier:
+                    changed_at = self._system.monotonic()
+                    self._has_shown_life |= earlier is not None
+                elif self._system.monotonic() - changed_at > _SILENCE and not self._ending:
+                    self._ending, changed_at = self._ending_in_silence(debt), self._system.monotonic()
             except StoreError as error:
-                status, changed_at = None, time.monotonic()
+                status, changed_at = None, self._system.monotonic()
                 self._tell_once(f"Waiting for the store. {error}")
             if status:
                 yield status
-            time.sleep(0 if self._ending else _POLL)
+            obstacle = self._obstacle(debt) if debt and not self._ending else None
+            if obstacle is None:
+                unhindered_at = self._system.monotonic()
+            elif changed_at - unhindered_at > PATIENCE:  # An old status is no reason to give up.
+                raise obstacle
+            self._system.sleep(0 if self._ending else _POLL)
 
-    def _look(self) -> Status | None:
+    def _obstacle(self, debt: Debt) -> UnbrokenError | None:
+        if debt.order.kind == "stop":  # It ends the run, whatever that has lost.
+            return None
+        if obstacle := debt.obstacle(self._state):
+            self._tell_once(f"Waiting up to {PATIENCE:.0f} s for lost hosts to return. {obstacle}")
+        elif debt.is_being_computed_again(self._state):
+            self._tell_once(f"The run has lost steps. Waiting until it has computed step {debt.step} again.")
+        return obstacle
+
+    def _look(self, debt: Debt | None) -> Status | None:
         """None if this launch has written no status yet."""
-        status, state = read_written_status(self._store), self._ledger.read()
-        if state.launch is None or state.launch.id != self._launch:
-            has_stopped = state.ending and state.ending.outcome == "stopped" and state.timeline == self._timeline
-            self._ending = "stopped" if has_stopped else "launched anew"
+        status, self._state = read_written_status(self._store), self._ledger.read()
+        if self._state.launch is None or self._state.launch.id != self._launch:
+            self._ending = "stopped" if self._state.stop_of(self._launch) else "launched anew"
         if status is None or status.launch != self._launch:
             return None
         if status.answers is None and status.live:
             raise Refused("The run's version of Unbroken takes no orders. Send its hosts SIGTERM to save and stop.")
-        answer = (status.answers or {}).get(self._name)
-        if answer and answer.is_refused:
-            raise Refused("UNBROKEN_TOKEN is not this run's token. If `unbroken run` made its own, unset the variable.")
-        self._answer = answer or self._answer
+        if debt:
+            debt.note(status)
+        self._status = status
         self._ending = self._ending if status.live else status.state
+        self._has_shown_life |= not status.live
         return status
 
-    def _ending_in_silence(self) -> str:
+    def _ending_in_silence(self, debt: Debt | None) -> str:
         """Empty if the run is alive after all. Its hosts may be waiting out a long --deadline."""
         signal = beacon.read(self._store, self._launch)
-        report = status_report(self._directory)
+        report = self._diagnose()
         if report.state == "unknown":
             self._tell_once(f"Waiting for the run. {report.detail}")
-        self._look()
+        self._look(debt)
         if self._ending or report.live or beacon.read(self._store, self._launch) != signal:
             return self._ending
-        return report.state if self._answer else "dead"
+        return report.state if debt and debt.is_accepted else "dead"
 
     def _tell_once(self, note: str) -> None:
         topic = note.partition(".")[0]

@@ -77,7 +77,8 @@ class CoordinatorClient:
         self.candidates: list[Child] = []
         """This host's live candidates. All but the last have been replaced, and will notice that when they wake."""
         self.may_stand = True
-        self.must_leave = False  # Set by `unbroken stop` and `unbroken drain`.
+        self.must_leave: m.Leave | None = None
+        self.may_exit = False  # Set once a coordinator has recorded that this host has left.
         self.crashed: list[Child] = []
         """The candidates that have crashed or been killed, until the supervisor takes them."""
         self._winner: Child | None = None
@@ -223,7 +224,7 @@ class CoordinatorClient:
             message = m.EventBatch(self.seen, (), catching_up=True, hosts=self.hosts, time=message.stamp.time)
         if not self.connections.answered(address, message, self._now):
             return ()
-        self.must_leave |= message.must_leave
+        self.must_leave, self.may_exit = message.must_leave or self.must_leave, message.may_exit or self.may_exit
         if message.take_over:
             self._take_over(message.take_over)
         self._watcher.hear_coordinator(message)

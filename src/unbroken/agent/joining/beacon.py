@@ -13,7 +13,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 
 from unbroken.checkpoint.store import Store
-from unbroken.comm.system import REAL_SYSTEM
+from unbroken.comm.optional_work import in_background
 from unbroken.errors import UnbrokenError
 
 _PATH, _LARGEST = "no-coordinator", 1024
@@ -79,7 +79,7 @@ class Beacon:
                 self.signal()
 
         ended = threading.Event()
-        REAL_SYSTEM.start("beacon", repeat)
+        in_background("beacon", repeat)
         try:
             yield
         finally:

@@ -30,6 +30,8 @@ from unbroken.agent.host import Host
 from unbroken.agent.joining import beacon
 from unbroken.agent.joining.last_entry import Memory
 from unbroken.agent.joining.proof import Prover, Verdict
+from unbroken.checkpoint import ledger
+from unbroken.checkpoint.ledger import LedgerState
 from unbroken.checkpoint.ledger.changes import Launch
 from unbroken.checkpoint.records.run import Status, has_run, read_written_status
 from unbroken.checkpoint.store import Store, StoreError
@@ -75,12 +77,13 @@ class Glimpse(NamedTuple):
 
     writes: Writes | None = None
     at: float = math.inf
+    state: LedgerState | None = None
 
     @classmethod
     def take(cls, store: Store) -> "Glimpse":
         with suppress(UnbrokenError):
             if has_run(store) and (status := read_written_status(store)):
-                return cls(Writes.read(store, status, status.launch), time.monotonic())
+                return cls(Writes.read(store, status, status.launch), time.monotonic(), ledger.read(store))
         return cls()
 
 

@@ -23,7 +23,7 @@ from unbroken.checkpoint.ledger.changes import Save
 from unbroken.checkpoint.records.run import read_status
 from unbroken.comm.etcd import EtcdAway
 from unbroken.comm.knocking import Knock, knock
-from unbroken.comm.system import REAL_SYSTEM
+from unbroken.comm.optional_work import begin, in_background
 from unbroken.comm.timings import timeout_scale
 from unbroken.coordinator.election import Claim
 from unbroken.errors import MustStartAgain, Refused, UnbrokenError
@@ -44,7 +44,7 @@ class LaunchWatch:
         self._host, self._memory, self._client, self._finish = host, memory, client, finish
         self._run, self._mount = membership.credentials.run, mount_of(host.settings.directory)
         self._ledger, self._launch = membership.ledger, membership.credentials.launch
-        self._beacon = membership.beacon
+        self._beacon, self._earlier_stop = membership.beacon, membership.state.stop
         self._last = LastEntry.of(self._run, membership.state)
         self._noted: LastEntry | None = None
         self._noting, self._has_left = threading.Lock(), False
@@ -54,6 +54,18 @@ class LaunchWatch:
     def was_away(self) -> bool:
         """Whether this host has been frozen, or has lacked the store, since it last saw that its launch stands."""
         return self._was_away or time.monotonic() - self._ran_at > self._host.settings.deadline + _LONGEST_PAUSE
+
+    @property
+    def is_stopped(self) -> bool:
+        """Whether `unbroken stop` has stopped the run since this host entered. It may have been resumed since."""
+        state = self._ledger.last_read
+        return state is not None and state.stop != self._earlier_stop
+
+    @property
+    def is_closed(self) -> bool:
+        """Whether that stop has left this host nothing to save."""
+        state = self._ledger.last_read
+        return state is not None and state.has_closed(self._launch)
 
     @property
     def is_starting(self) -> bool:
@@ -94,7 +106,8 @@ class LaunchWatch:
     def leave(self) -> None:
         """Remembers the last checkpoint, however soon after it the host ends."""
         self._has_left = True
-        REAL_SYSTEM.start("leave", self._note if self.error else self.look).join(_LEAVE_SECONDS)
+        with suppress(OSError):
+            begin("leave", lambda _: self._note() if self.error else self.look()).outcome(_LEAVE_SECONDS)
 
     @property
     def saved_step(self) -> int:
@@ -110,7 +123,7 @@ class LaunchWatch:
                 found.extend(self._ledger.append().checkpoints)  # Only a durable entry may be reported.
             has_answered.set()
 
-        REAL_SYSTEM.start("newest-save", read)
+        in_background("newest-save", read, or_here=True)
         if not has_answered.wait(_LEAVE_SECONDS):
             wait_until(has_answered.is_set)
         return found[-1] if found else None

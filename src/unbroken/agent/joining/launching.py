@@ -7,7 +7,8 @@ launch_search   whether the last launch is alive, and whether this host fits it
 proof           shows a live launch that this host has its store
 beacon          shows this host that a launch with no coordinator is alive
 last_entry      keeps a bare mount point or an old copy from launching; `mounts` does so with no memory of the run
-launch_watch    ends a host once its launch has been superseded
+last_stop       ends a host that was starting during `unbroken stop`
+launch_watch    ends a host once its launch has been superseded or stopped
 """
 
 import secrets
@@ -23,7 +24,7 @@ from unbroken import events
 from unbroken.agent.checking import finding_notes, job_checks
 from unbroken.agent.following.event_feed import finished_event
 from unbroken.agent.host import Host
-from unbroken.agent.joining import going_back, last_failure, resuming
+from unbroken.agent.joining import going_back, last_failure, last_stop, resuming
 from unbroken.agent.joining.addresses import Unreachable, describe_unreachable
 from unbroken.agent.joining.beacon import Beacon
 from unbroken.agent.joining.last_entry import LastEntry, Memory
@@ -33,7 +34,7 @@ from unbroken.agent.joining.room_to_launch import RoomToLaunch
 from unbroken.checkpoint import forgotten, ledger
 from unbroken.checkpoint.attempts import keep_changes, remember_keep
 from unbroken.checkpoint.ledger import FencedStore, Ledger, LedgerState
-from unbroken.checkpoint.ledger.changes import Keep, KeepEvery, Launch, Revise, SetMetrics
+from unbroken.checkpoint.ledger.changes import Change, Keep, KeepEvery, Launch, Revise, SetMetrics
 from unbroken.checkpoint.records.run import (
     agree_on_future,
     agree_on_rates,
@@ -130,6 +131,7 @@ class Entrance:
     def _try(self) -> Membership | Ending | None:
         self._started = self._started or self._announcer.event()
         host, state = self._host, ledger.read(self._host.store)
+        self._obey_a_stop(state)
         if state.launch and state.launch.id == self._own.id:
             return self._as_founder(state)
         if host.is_local:  # The lock on --dir, and its status, have shown that nothing else trains there.
@@ -146,6 +148,8 @@ class Entrance:
             self._announcer.announce()  # The wait may be long, and ends with no help from this host.
         if outcome in (Outcome.WAIT, Outcome.CUT_OFF):
             return None
+        if outcome is Outcome.JOIN and state.launch and state.stop_of(state.launch.id):
+            return None  # Its last hosts are about to exit, and this host then resumes the run.
         finding_notes.deliver(host.store, host.etcd, host.token, host.settings.directory)
         host.store.read_anew()
         if outcome is Outcome.LAUNCH or host.settings.from_save is not None:
@@ -155,6 +159,10 @@ class Entrance:
         if outcome is Outcome.LAUNCH:
             self._prepare_to_launch()
         return self._change_the_run(outcome, state)
+
+    def _obey_a_stop(self, state: LedgerState) -> None:
+        if not self._host.is_local:  # `unbroken run` joins no launch, so it can only be a resume.
+            last_stop.obey(state, self._began, self._glimpse.state)
 
     def _search_for(self, launch: Launch | None) -> LaunchSearch:
         if self._search is None or self._search.launch != launch:
@@ -213,7 +221,12 @@ class Entrance:
             return self._as_guest(state)
         record_job_file(host.store, self._preflight)
         launch = replace(self._own, time=time.time())
-        Ledger(host.store).begin(launch, state.launch, lambda now: [*revised, *keep_changes(*keep, now)])
+
+        def also(now: LedgerState) -> list[Change]:
+            self._obey_a_stop(now)
+            return [*revised, *keep_changes(*keep, now)]
+
+        Ledger(host.store).begin(launch, state.launch, also)
         return None
 
     def _revisions(self, state: LedgerState) -> list[Revise]:

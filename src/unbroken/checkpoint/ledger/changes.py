@@ -212,6 +212,17 @@ class End(_Change, frozen=True, tag="end"):
     """Not set for a failed spot check, which is a `Doubt`."""
 
 
+class Stop(_Change, frozen=True, tag="stop"):
+    """`unbroken stop` has ended a launch. Every host that began before this exits, as after SIGTERM.
+
+    A host that wakes later may still save up to `step`. Once that is saved, the launch is *closed*, and saves no more.
+    """
+
+    launch: str
+    step: int
+    time: float
+
+
 Change = (
     Launch
     | Save
@@ -233,4 +244,5 @@ Change = (
     | Mismatch
     | Bar
     | End
+    | Stop
 )

@@ -126,6 +126,8 @@ class LedgerState(msgspec.Struct, frozen=True, omit_defaults=True):
     """The last, even if the run has been resumed since."""
     failure: c.End | None = None
     """The ending with which the run failed, until the next launch."""
+    stop: c.Stop | None = None
+    """The last, even if the run has been resumed since."""
     courses: tuple[c.NewCourse, ...] = ()
     revisions: tuple[c.Revise, ...] = ()
     old_retractions: tuple[Retraction, ...] = ()
@@ -193,6 +195,14 @@ class LedgerState(msgspec.Struct, frozen=True, omit_defaults=True):
     def revisions_of(self, part: Part) -> list[c.Revise]:
         return [revision for revision in self.revisions if part in revision.parts]
 
+    def stop_of(self, launch: str | None) -> c.Stop | None:
+        return self.stop if self.stop and self.stop.launch == launch else None
+
+    def has_closed(self, launch: str | None) -> bool:
+        """Whether an order has stopped `launch`, and all its steps are saved."""
+        stop = self.stop_of(launch)
+        return stop is not None and self.newest_step >= stop.step
+
     def checkpoint(self, step: int) -> c.Save | None:
         """One that counts, or that was set aside."""
         return next((save for save in (*self.checkpoints, *self.set_aside) if save.step == step), None)
@@ -259,6 +269,8 @@ def apply(state: LedgerState, change: c.Change) -> LedgerState:
             return replace(state, bars=(*(bar for bar in state.bars if bar.scope != change.scope), change))
         case c.End():
             return replace(state, ending=change, failure=change if change.failure else state.failure)
+        case c.Stop():
+            return replace(state, stop=change)
         case _:
             assert_never(change)
 

@@ -60,6 +60,10 @@ class Ledger:
         """The manifests of checkpoints whose files this process has deleted, to make room for their `Prune`."""
         return self._seen.deleted
 
+    def may_save(self, state: LedgerState) -> bool:
+        """False once `unbroken stop` has closed this writer's launch. It may still write its last records."""
+        return not state.has_closed(self._launch)
+
     def read(self) -> LedgerState:
         """The present state. That takes two small requests if nothing has changed since the last call."""
         known, state = self._seen.head, self._seen.state

@@ -17,11 +17,28 @@ from unbroken.errors import Damaged
 
 _FOLDER, _LARGEST = "orders", 1 << 20
 
+OrderKind = Literal["save", "stop", "drain"]
+
 
 class Order(msgspec.Struct, frozen=True):
-    kind: Literal["save", "stop", "drain"]
+    kind: OrderKind
     hosts: tuple[str, ...] = ()
     """The agents to drain. A host that restarts has a new name, so it is not drained again."""
+    step: int = 0
+    """The highest that the status showed. A coordinator on the other side of a split may never have heard of it."""
+
+
+class Answer(msgspec.Struct, frozen=True, omit_defaults=True):
+    """A coordinator has read an order."""
+
+    is_refused: bool = False
+    """Its signature is wrong."""
+    step: int = 0
+    """The step that the order owes."""
+    held: int | None = None
+    """The step whose whole state the run holds, or 0. None in a recovery, and while it trains on the order's hosts."""
+    left: tuple[str, ...] = ()
+    """Those of the order's hosts that have said that they are exiting, and have no worker left."""
 
 
 def order_key(credentials: Credentials) -> bytes:
@@ -48,7 +65,7 @@ class OrderBox:
 
     def read(self) -> dict[str, Order | None]:
         """None stands for a file without the right signature. This takes one request, unless a file is new."""
-        names = [path.removeprefix(self._folder) for path in self._store.list(self._folder)]
+        names = [path.removeprefix(self._folder) for path in self._store.list(self._folder.rstrip("/"))]
         self._known = {name: self._known.get(name) or self._read(name) for name in names}
         return self._known
 

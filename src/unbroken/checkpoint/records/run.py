@@ -17,6 +17,7 @@ from unbroken.checkpoint.origin import Origin
 from unbroken.checkpoint.records import checked_json, fingerprints, pins
 from unbroken.checkpoint.records.logs import read_recorded_results, state_for_checks
 from unbroken.checkpoint.records.model_record import record_definitions, record_model
+from unbroken.checkpoint.records.orders import Answer
 from unbroken.checkpoint.records.texts import (
     TextPin,
     count_texts,
@@ -71,13 +72,6 @@ class RunRecord(msgspec.Struct, frozen=True, rename={"layer_states": "parts"}):
         return self.origin.applied_to(self.job.order) if self.origin else self.job.order
 
 
-class Answer(msgspec.Struct, frozen=True, omit_defaults=True):
-    """The coordinator has read an order: see orders.py."""
-
-    is_refused: bool = False  # Its signature is wrong.
-    step: int | None = None  # What the run held, and so has to save. 0 if it held nothing, and None if it cannot tell.
-
-
 class Status(msgspec.Struct, frozen=True):
     """The run's current state, which the coordinator rewrites every few seconds. No guarantee depends on it."""
 
@@ -107,6 +101,8 @@ class Status(msgspec.Struct, frozen=True):
     hosts: tuple[str, ...] = ()  # The names of the agents that are in the run.
     answers: dict[str, Answer] | None = None  # By the orders' names. None from a version that takes no orders.
     left: tuple[str, ...] = ()  # The workers of `layout` whose hosts have stopped. Only a new layout drops them.
+    reached: int = 0  # The highest step that the launch has reported. After a restore, `step` is lower.
+    stop_owes: int | None = None  # Set while `unbroken stop` stands: the step that it must save.
 
     @property
     def live(self) -> bool:
@@ -319,7 +315,8 @@ def write_status(store: Store, status: Status) -> None:
 
 def _status_of(store: Store, state: ledger.LedgerState) -> Status | None:
     status = _read_status_file(store)
-    if state.ending and _is_later(state.ending, status):
+    is_closed = status is not None and status.live and state.has_closed(status.launch)
+    if state.ending and (is_closed or _is_later(state.ending, status)):
         status = _ended(status, state.ending)
     # A host that has missed the failure elects a coordinator of its own, which must not hide it.
     if status and status.state != "failed" and state.failure and not _has_gone_on(status, state.failure):

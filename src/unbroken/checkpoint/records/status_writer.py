@@ -6,8 +6,8 @@ The earlier one is ahead if it has lost only etcd, and a newcomer with few worke
 import time
 from collections.abc import Callable
 
-from unbroken.checkpoint.ledger import FencedStore, Ledger
-from unbroken.checkpoint.ledger.changes import End
+from unbroken.checkpoint.ledger import FencedStore, Ledger, LedgerState
+from unbroken.checkpoint.ledger.changes import End, Stop
 from unbroken.checkpoint.records.run import Status, read_written_status, write_status
 from unbroken.comm.messages import timeline_of
 
@@ -25,7 +25,11 @@ class StatusWriter:
         self._outcome = ""
 
     def write(self, status: Status) -> None:
-        """Writes nothing if the store has a better status from another coordinator."""
+        """Writes nothing if the store has a better status from another coordinator, or that has closed the launch."""
+        state = self._ledger.read()
+        is_own_end = state.ending is not None and state.ending.generation == status.generation
+        if state.has_closed(status.launch) and not is_own_end:
+            return
         if (found := self._read()) is None or not self._yields(status, found):
             self._record_ending(status)
             write_status(self._store, status)
@@ -36,7 +40,7 @@ class StatusWriter:
         if status.state in ("stopped", "finished", "failed") and status.state != self._outcome:
             where = status.time, status.generation, status.step, status.steps, status.saved
             ending = End(status.state, *where, status.detail, status.failure)
-            self._ledger.update(lambda state: [] if state.ending == ending else [ending])
+            self._ledger.update(lambda state: [] if state.ending == ending else [ending, *_stop(status, state)])
             self._outcome = status.state
 
     def latest_generation(self) -> int:
@@ -59,6 +63,14 @@ class StatusWriter:
         # An earlier coordinator is known to be alive only once it has written over this one's status.
         alive = self._has_written and other.live and not silent
         return _is_further(other, own) and (alive or other.state == "finished")
+
+
+def _stop(status: Status, state: LedgerState) -> list[Stop]:
+    if status.state != "stopped" or status.stop_owes is None:
+        return []
+    earlier = state.stop_of(status.launch)  # The other side of a split may have had later steps.
+    step = max(status.stop_owes, state.newest_step, earlier.step if earlier else 0)
+    return [Stop(status.launch, step, time.time())]
 
 
 def _is_further(one: Status, other: Status) -> bool:
