@@ -10,7 +10,7 @@ if TYPE_CHECKING:
     from torch import Tensor
 
 collector: ContextVar[Callable[[Tensor, Tensor | float], None] | None] = ContextVar("collector", default=None)
-"""Set during the forward pass of a layer that has an `after_step`."""
+"""Set during the forward passes of a step, and their losses."""
 
 
 def accumulate(buffer: Tensor, values: Tensor | float) -> None:

@@ -1,7 +1,7 @@
 """The plain PyTorch training loop that defines what a job should compute. It shares no code with the package."""
 
 import math
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 import torch
@@ -22,8 +22,10 @@ def build(job: Any) -> nn.Sequential:
     return model
 
 
-def train(job: Any, model: nn.Sequential | None = None, each_layer: bool = False) -> Curve:
-    """Uses one optimizer for the entire model, or with `each_layer` one per layer."""
+def train(
+    job: Any, model: nn.Sequential | None = None, each_layer: bool = False, after_step: Callable[[int], None] = int
+) -> Curve:
+    """Uses one optimizer for the entire model, or with `each_layer` one per layer. `after_step` gets each step."""
     assert not job.shuffle
     model = build(job) if model is None else model
     named = [(name, p) for name, p in model.named_parameters() if p.requires_grad]
@@ -50,6 +52,7 @@ def train(job: Any, model: nn.Sequential | None = None, each_layer: bool = False
             optimizer.step()
         for scheduler in schedulers:
             scheduler.step()
+        after_step(step + 1)
         curve.append((total / (count or 1), norm, count))
     return curve
 

@@ -145,14 +145,21 @@ class CatchUpTracker:
             for update in report.answer.logged_updates if isinstance(report.answer, m.Inventory) else ():
                 keepers[update].add(worker)
         replays, found = Counter[str](), []
-        for snapshot in self._snapshots(layout, holders):
-            name, hashes, senders = snapshot.layer_state, reports[snapshot.receiver].state_hashes, []
+
+        def keepers_of(name: str, hashes: m.StateHashes) -> list[str]:
             missed = range(hashes.step + 1, state.step + 1)
             if name in hashes.digests and missed and all(step in self._log for step in missed):
-                senders = sorted(set.intersection(*(keepers[step, name] for step in missed)))
+                return sorted(set.intersection(*(keepers[step, name] for step in missed)))
+            return []
+
+        for snapshot in self._snapshots(layout, holders):
+            name, hashes = snapshot.layer_state, reports[snapshot.receiver].state_hashes
+            # A layer's `after_step` may read its tied weights, so it needs them as they were after each missed step.
+            ties = [tie.name for tie in self._profile.ties if name in map(str, tie.layers)]
+            senders = keepers_of(name, hashes) if all(keepers_of(tie, hashes) for tie in ties) else []
             if sender := min(senders, key=replays.__getitem__, default=None):
                 replays[sender] += 1
-            found.append(m.Transfer(name, sender, snapshot.receiver, len(missed)) if sender else snapshot)
+            found.append(m.Transfer(name, sender, snapshot.receiver, state.step - hashes.step) if sender else snapshot)
         first = state.step + 1 - max((transfer.updates for transfer in found), default=0)
         return (*found, *passed_on), tuple(self._log[step].decision.result for step in range(first, state.step + 1))
 

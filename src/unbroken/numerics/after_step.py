@@ -12,16 +12,17 @@ import torch
 from torch import Tensor, nn
 
 from unbroken.accumulating import collector
+from unbroken.device.older_bits import Change
 from unbroken.errors import Refused
-from unbroken.job import way_on
+from unbroken.numerics.after_step_seal import AfterStepSeal, is_saved
 from unbroken.numerics.calls import Calls
 from unbroken.numerics.names import layer_name
-from unbroken.numerics.state import SCALARS
+from unbroken.numerics.overlap import overlapping_within
 from unbroken.step_number import at_step
-from unbroken.torch_private import TorchDispatchMode, is_persistent, memory_id, tree_leaves, written_arguments
 
 _MOST_ELEMENTS = 1 << 16
 """A larger buffer gets a sum only if its own module has the `after_step`. It is probably a mask or a table."""
+_MOVE_IT = "Move a module of the loss into the model, and let the model return what the loss needs of it."
 
 
 def has_after_step(module: nn.Module) -> bool:
@@ -35,43 +36,43 @@ def has_after_step(module: nn.Module) -> bool:
     return True
 
 
-class _Writes(TorchDispatchMode):
-    """Unlike a tensor's version, this also sees a write through `.data`."""
+def refuse_after_step_in(loss: object) -> None:
+    """No checkpoint holds the loss's buffers, and nothing would call the method."""
+    if isinstance(loss, nn.Module) and any(map(has_after_step, loss.modules())):
+        raise Refused(f"The loss has a module with an `after_step`, which only a layer may have. {_MOVE_IT}")
 
-    def __init__(self) -> None:
-        super().__init__()  # type: ignore[no-untyped-call]
-        self.memories: set[int] = set()
 
-    def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        kwargs = kwargs or {}
-        written = [args[place] if place < len(args) else kwargs.get(name) for place, name in written_arguments(func)]
-        self.memories.update(memory_id(one) for one in tree_leaves(written) if isinstance(one, Tensor))
-        return func(*args, **kwargs)
+def refuse_to_collect(buffer: Tensor, values: Tensor | float) -> None:
+    """The `collector` of all code in a step but the layers that have an `after_step`."""
+    raise Refused(
+        f"`accumulate` works only in a layer's forward pass, in a module that has an `after_step` method. {_MOVE_IT}"
+    )
 
 
 class AfterStep:
     """For one layer."""
 
     def __init__(self, layer: nn.Module, index: int, calls: Calls, unchecked: list[str]) -> None:
-        self._name, self._calls, self._unchecked = layer_name(index, type(layer).__name__), calls, unchecked
+        self._name, self._calls, self._layer = layer_name(index, type(layer).__name__), calls, layer
         self._owners = {path: one for path, one in layer.named_modules(prefix=str(index)) if has_after_step(one)}
         within = {module for owner in self._owners.values() for module in owner.modules()}
-        self._modules = {path: one for path, one in layer.named_modules(prefix=str(index)) if one in within}
+        modules = {path: one for path, one in layer.named_modules(prefix=str(index)) if one in within}
         self.buffers = {
             f"{path}.{name}": (module, name)
-            for path, module in self._modules.items()
+            for path, module in modules.items()
             for name, _ in module.named_buffers(recurse=False)
         }
         """Those that `after_step` may write, by their names in checkpoints."""
         self.parameters = {
             name: nn.Parameter(torch.zeros_like(buffer, dtype=torch.promote_types(buffer.dtype, torch.float32)))
             for name, (module, _) in self.buffers.items()
-            if (buffer := self._buffer(name)).layout == torch.strided and buffer.dtype != torch.bool
-            if buffer.numel() and (has_after_step(module) or buffer.numel() <= _MOST_ELEMENTS)
+            if _can_be_summed(buffer := self._buffer(name))
+            if has_after_step(module) or buffer.numel() <= _MOST_ELEMENTS
         }
         """The ones that stand for the sums."""
         self.accumulated: dict[str, Tensor] = {}
         """By the latest forward pass."""
+        self.seal = AfterStepSeal(self._name, layer, index, modules, unchecked) if self._owners else None
 
     def __bool__(self) -> bool:
         return bool(self._owners)
@@ -86,23 +87,62 @@ class AfterStep:
     @torch.no_grad()
     def run(self, step: int, sums: Mapping[str, Tensor]) -> None:
         """`sums` has those to which this step has added."""
-        for name, total in sums.items():
-            buffer = self._buffer(name)
-            buffer.copy_(total if buffer.is_floating_point() or buffer.is_complex() else total.round())
-        before, writes = self._all_else(sums, _Writes()), _Writes()
-        for path, owner in self._owners.items():
-            call = self._calls(f"after_step of {self._name}", f"at step {step}", "after_step", step, path)
-            with call, at_step(step), writes:
-                owner.after_step()
-        after = self._all_else(sums, writes)
-        for name in sorted(name for name in before.keys() | after.keys() if before.get(name) != after.get(name)):
-            raise Refused(
-                f"{self._name} cannot be made exact: `after_step` changes {name}, but may write only persistent "
-                "buffers, and must keep their shapes and types. Keep that value in one. If it is only for logs, "
-                f"{way_on('unchecked', [*self._unchecked, name.rpartition('.')[2]])}."
-            )
-        for name in sums:
-            self._buffer(name).zero_()
+        assert self.seal
+        built = {name: self._buffer(name) for name in self.buffers}
+        # A sum that has stayed empty may be zeroed again, and the seal then compares its values.
+        forms = {
+            name: buffer.detach()
+            for name, buffer in built.items()
+            if is_saved(*self.buffers[name], buffer) or name in sums or self.seal.watches(buffer)
+            if buffer.layout == torch.strided
+        }
+        with self.seal.around(forms.__contains__) as mode:
+            for name, total in sums.items():
+                buffer = built[name]
+                buffer.copy_(total if buffer.is_floating_point() or buffer.is_complex() else total.round())
+            for path, owner in self._owners.items():
+                call = self._calls(f"after_step of {self._name}", f"at step {step}", "after_step", step, path)
+                with call, at_step(step), mode:
+                    owner.after_step()
+            self._keep_only_values(built, forms)
+            for name in sums:
+                built[name].zero_()
+
+    def _keep_only_values(self, built: Mapping[str, Tensor], forms: Mapping[str, Tensor]) -> None:
+        """Copies each assigned tensor into the buffer's own memory, since a checkpoint keeps no strides or sharing.
+
+        `built` has the buffers from before the call, and `forms` views of them, which `.data = ` leaves as they were.
+        """
+        assert self.seal
+        assigned: dict[str, Tensor] = {}
+        for name, form in forms.items():
+            now = getattr(*self.buffers[name], None)
+            if not isinstance(now, Tensor) or _kind(now) != _kind(form):
+                raise self.seal.changes(name)
+            if now is not built[name] or not now.is_set_to(form):
+                assigned[name] = now
+        if not assigned:
+            return
+        self._refuse_sharing(assigned, forms)
+        values = {name: tensor.clone() for name, tensor in assigned.items()}  # One may be another's old memory.
+        for name, value in values.items():
+            if _steps(assigned[name]) != _steps(forms[name]):
+                self._calls.older_bits.changed(Change.BUFFER_STRIDES)
+            built[name].data = forms[name].copy_(value)
+            setattr(*self.buffers[name], built[name])
+
+    def _refuse_sharing(self, assigned: Mapping[str, Tensor], forms: Mapping[str, Tensor]) -> None:
+        """In a plain loop, a later write to one of two tensors that share memory would show in both."""
+        now = {name: self._buffer(name) for name in self.buffers}
+        weights = list(self._layer.parameters())
+        for buffers in (now, now | dict(forms)):
+            names = list(buffers)
+            pairs = overlapping_within(dict(enumerate([*buffers.values(), *weights])))
+            for name in (names[place] for place, _ in sorted(pairs) if place < len(names) and names[place] in assigned):
+                raise Refused(
+                    f"{self._name} cannot be made exact: `after_step` assigns to {name}, which shares memory with "
+                    "another tensor of the layer before or after that. No checkpoint keeps the sharing. Use `copy_`."
+                )
 
     def _buffer(self, name: str) -> Tensor:
         buffer: Tensor = getattr(*self.buffers[name])
@@ -113,7 +153,7 @@ class AfterStep:
         if name is None:
             raise Refused(
                 f"{self._name} gives `accumulate` a tensor that is no buffer of a module with an `after_step` method. "
-                "Register it with `register_buffer` in that module, and pass the whole buffer."
+                "Register it with `register_buffer` in that module, as float32, and pass the whole buffer."
             )
         like = self.parameters[name]
         added = torch.as_tensor(values).detach().to(like).expand_as(like)
@@ -122,28 +162,17 @@ class AfterStep:
             added.clone(memory_format=torch.contiguous_format) if earlier is None else earlier + added
         )
 
-    def _all_else(self, sums: Mapping[str, Tensor], writes: _Writes) -> dict[str, object]:
-        """What `after_step` must leave as it is, since an update has hashed it already or no checkpoint holds it."""
-        found: dict[str, object] = {}
-        for path, module in self._modules.items():
-            tensors = *module.named_parameters(recurse=False), *module.named_buffers(recurse=False)
-            for name, value in (*vars(module).items(), *tensors):
-                key = f"{path}.{name}"
-                if key in self.buffers and (is_persistent(module, name) or key in sums or not _is_nonzero(value)):
-                    found[key] = value.shape, value.dtype
-                elif name not in self._unchecked:
-                    found[key] = _outline(value, writes)
-        return found
+
+def _can_be_summed(buffer: Tensor) -> bool:
+    """PyTorch has no arithmetic between float32 and a float of one byte."""
+    is_tiny_float = buffer.is_floating_point() and buffer.element_size() == 1
+    return buffer.layout == torch.strided and buffer.numel() > 0 and buffer.dtype != torch.bool and not is_tiny_float
 
 
-def _is_nonzero(buffer: Tensor) -> bool:
-    """A sum that has stayed empty may be zeroed again."""
-    return buffer.numel() > _MOST_ELEMENTS or bool(buffer.any())
+def _kind(tensor: Tensor) -> tuple[object, ...]:
+    return tensor.layout, tensor.shape, tensor.dtype, tensor.device
 
 
-def _outline(value: object, writes: _Writes) -> object:
-    if isinstance(value, Tensor):
-        return id(value), memory_id(value), memory_id(value) in writes.memories
-    if type(value) in SCALARS:
-        return repr(value)
-    return id(value), len(value) if isinstance(value, list | dict | set) else 0
+def _steps(tensor: Tensor) -> list[int]:
+    """The strides that have an effect."""
+    return [stride for stride, size in zip(tensor.stride(), tensor.shape, strict=True) if size > 1]

@@ -41,7 +41,9 @@ class ExtraState:
     def state(self) -> State:
         return {key: tensor for name in self._owners for key, tensor in self._state_of(name).items()}
 
-    def load(self, state: State) -> None:
+    def load(self, state: State) -> bool:
+        """Returns whether any module has got other extra state than it had."""
+        has_changed = False
         for name, owner in self._owners.items():
             current = self._state_of(name).items()
             # Extra state is usually a constant, which the builder has made already.
@@ -49,6 +51,8 @@ class ExtraState:
                 value = self._saved_value(name, state)
                 with self._call("set_extra_state"):
                     owner.set_extra_state(value)
+                has_changed = True
+        return has_changed
 
     def unsaved(self) -> dict[str, object]:
         """The values that cannot be flattened, by name."""

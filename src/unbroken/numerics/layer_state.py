@@ -254,8 +254,9 @@ class LayerState:
                 overwrite(tensor, state[name])
         switched = state.get(self._json_name + _SWITCHED)
         self._switch({} if switched is None else dict(read_json(switched)))
-        if self.extra_state:
-            self.extra_state.load(state)
+        has_other_extra_state = self.extra_state is not None and self.extra_state.load(state)
+        if has_other_extra_state and self.after_step and self.after_step.seal:
+            self.after_step.seal.renew()
 
     def load(self, state: State, for_fork: bool = False) -> None:
         """`for_fork` leaves the schedulers as they were built, and accepts an old checkpoint that may lack state."""

@@ -36,25 +36,31 @@ class Frozen:
     def check(self) -> None:
         for watch in self._caches:
             watch.check()
+        if change := self.first_change():
+            label, part = change
+            raise Unsealed(
+                f"{f'`{part}` of ' * bool(part)}`{label}` has changed. No checkpoint holds it, since it is global, or "
+                "shared by all layers. Keep what changes in the optimizer's `state` or attributes, compute a "
+                "rate from the step alone, and log in `after_update`."
+            )
+
+    def first_change(self) -> tuple[str, str] | None:
+        """The label of an object that has changed, and the name of its attribute that has, if any."""
         for thing, before in self._snapshots:
             if not is_same(before, now := self._snapshot(thing)):
-                raise self._changed(thing, {*_changed_names(before, now), *_changed_names(now, before)})
+                return self._describe(thing, {*_changed_names(before, now), *_changed_names(now, before)})
         for thing, memory in self._memories:
             if memory.has_changed():
-                raise self._changed(thing, set())
+                return self._describe(thing, set())
+        return None
 
     def _snapshot(self, thing: Any) -> tuple[Any, ...]:
         links = self._reach.links(thing) or Links()
         return links.items, tuple(chain(links.attributes.items(), links.shared.items())), _form(thing)
 
-    def _changed(self, thing: Any, names: set[str]) -> Unsealed:
+    def _describe(self, thing: Any, names: set[str]) -> tuple[str, str]:
         label = self._reach.labels[id(thing)].replace(".cell_contents", "").replace(".__wrapped__", "")
-        part = min(names - {"cell_contents"}, default="")
-        return Unsealed(
-            f"{f'`{part}` of ' * bool(part)}`{label}` has changed. No checkpoint holds it, since it is global, or "
-            "shared by all layers. Keep what changes in the optimizer's `state` or attributes, compute a "
-            "rate from the step alone, and log in `after_update`."
-        )
+        return label, min(names - {"cell_contents"}, default="")
 
 
 class MemoryWatch:

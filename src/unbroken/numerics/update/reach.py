@@ -44,7 +44,6 @@ _WRAPPERS: dict[Any, tuple[str, ...]] = {
     cached_property: ("func",),
 }
 """Objects that only pass a call on, with the attributes that say where to."""
-_ALWAYS_NAMED = ("step", "zero_grad", "cell_contents", "default_factory")
 _CONSTRUCTORS = {"__init__", "__new__", "__post_init__"}
 _ONLY_FOR_SAVING = {"state_dict", "load_state_dict", "__getstate__", "__setstate__", "__reduce__", "__reduce_ex__"}
 """Methods that no library calls in an update."""
@@ -68,8 +67,18 @@ class Links(NamedTuple):
     """Globals, classes and their attributes. They are the same objects for all layers."""
 
 
+class Outside(NamedTuple):
+    """Something that the code uses, and whose state the walk cannot see."""
+
+    user: str
+    what: str
+    label: str
+
+
 class Reach:
     """The objects that the `roots` lead to. Code gets at an attribute only by naming it, so others are left out."""
+
+    always_named: tuple[str, ...] = ("step", "zero_grad", "cell_contents", "default_factory")
 
     def __init__(self, roots: Mapping[str, Any], with_constructors: bool = False, all_attributes: bool = False) -> None:
         """The keys of `roots` are their labels.
@@ -79,25 +88,25 @@ class Reach:
         self.things: dict[int, Any] = {}
         self.labels: dict[int, str] = {}
         """By `id`: the way to each object, which is the same in every process."""
-        self.names = set(_ALWAYS_NAMED)
+        self.names = set(self.always_named)
         """The attributes that the code names."""
         self.texts: set[str] = set()
         """The constant strings in the code."""
         self._roots, self._with_constructors = roots, with_constructors
         self._all_attributes, self.computes_names, self._globals = all_attributes, False, set[str]()
-        self._outside: list[tuple[str, str]] = []
+        self.outside: list[Outside] = []
         self.only_read: dict[int, Any] = {}
         """By `id`: the objects that are not among `things`, since the code only reads from them. See reads.py."""
         self._followed: dict[int, Any] | None = None
         """None unless the walk passes over those. That runs their properties, so it is a last resort."""
         self._settle()
-        if self._outside or any(_is_large_array(thing) for thing in self.things.values()):
-            self._followed, self.names, self.texts = {}, set(_ALWAYS_NAMED), set()
+        if self.outside or any(_is_large_array(thing) for thing in self.things.values()):
+            self._followed, self.names, self.texts = {}, set(self.always_named), set()
             self.computes_names, self._globals = False, set()
             self._settle()
 
     def refuse_what_is_outside(self) -> None:
-        for user, what in self._outside:
+        for user, what, _ in self.outside:
             raise Unsealed(
                 f"`{user}` uses {what}, whose state no checkpoint can hold. To log, time or save, use `after_update`. "
                 "If you only read numbers from it, copy them to variables first. Keep state in tensors, numbers and "
@@ -128,7 +137,7 @@ class Reach:
         if (ways_out := libraries.ways_out_of(kind)) is not None:
             return None if self.computes_names or not ways_out.isdisjoint(self.names) else Links()
         if isinstance(thing, FunctionType | BuiltinFunctionType | type):
-            return None if libraries.reaches_outside(thing) else self._code_links(thing)
+            return None if self._reaches_outside(thing) else self._code_links(thing)
         if isinstance(thing, ModuleType):
             return Links(shared=self._module_attributes(thing))
         if kind in _WRAPPERS:
@@ -154,6 +163,15 @@ class Reach:
             return {name: value for name, value in found.items() if not name.startswith("_dynamo")}
         return {name: value for name, value in found.items() if name in self.names}
 
+    def reads_code_of(self, thing: Any) -> bool:
+        return not libraries.is_trusted(thing)
+
+    def may_import(self, module: str) -> bool:
+        return libraries.is_trusted_package(module)
+
+    def _reaches_outside(self, code: Any) -> bool:
+        return libraries.reaches_outside(code)
+
     def _settle(self) -> None:
         """Each walk may find code that names more attributes, or an object that is not only read from."""
         known = None
@@ -163,7 +181,7 @@ class Reach:
                 self._followed |= {key: self.things[key] for key in self.only_read.keys() & self.things.keys()}
 
     def _walk(self) -> None:
-        self.things, self.labels, self._outside, self.only_read = {}, {}, [], {}
+        self.things, self.labels, self.outside, self.only_read = {}, {}, [], {}
         most = _MANY_OBJECTS if self._followed is None else _MOST_OBJECTS
         taken: set[str] = set()
 
@@ -183,7 +201,7 @@ class Reach:
                 thing, user = queue.popleft()
                 label = self.labels[id(thing)]
                 if (links := self.links(thing)) is None:
-                    self._outside.append((user, describe(thing)))
+                    self.outside.append(Outside(user, describe(thing), label))
                     continue
                 if isinstance(thing, FunctionType):
                     self._read_code(thing)
@@ -193,11 +211,11 @@ class Reach:
                         holder = thing.__qualname__ if isinstance(thing, FunctionType) else user
                         queue.append((child[1], holder if is_code or callable(child[1]) else label))
                     if len(self.things) > most:
-                        self._outside.append((user, f"more than {most:,} objects"))
+                        self.outside.append(Outside(user, f"more than {most:,} objects", user))
                         return
 
     def _read_code(self, function: FunctionType) -> None:
-        if not libraries.is_trusted(function):
+        if self.reads_code_of(function):
             found = names_in(function.__code__)
             self.names |= found.attributes
             self._globals |= found.globals
@@ -206,10 +224,11 @@ class Reach:
             for reads in self._reads(function).values():
                 self.only_read |= {id(one): one for one in reads.passed}
                 counting = [text for text in reads.unsteady if is_value(reads.results[text])]
-                self._outside += [(function.__qualname__, f"`{text}`") for text in counting]
+                self.outside += [Outside(function.__qualname__, f"`{text}`", text) for text in counting]
             for module in sorted(found.imports):  # Whether it has been imported yet may differ between processes.
-                if not libraries.is_trusted_package(module):
-                    self._outside.append((function.__qualname__, f"an import of {module or 'its package'}"))
+                if not self.may_import(module):
+                    what = f"an import of {module or 'its package'}"
+                    self.outside.append(Outside(function.__qualname__, what, module))
 
     def _tensor_links(self, tensor: Tensor) -> Links | None:
         if tensor.layout != torch.strided or tensor.is_quantized:
@@ -244,7 +263,7 @@ class Reach:
 
     def _reads(self, function: FunctionType) -> dict[str, Reads]:
         """For those of its variables that lead to nothing which other code can change."""
-        if self._followed is None or libraries.is_trusted(function):
+        if self._followed is None or not self.reads_code_of(function):
             return {}
         found = reads_of(function, self._followed.keys())
         return {name: reads for name, reads in found.items() if self._followed.keys().isdisjoint(map(id, reads.passed))}

@@ -234,7 +234,11 @@ class Recomputer:
     def _compare_update(self, model: Model, sample: UpdateSample, tensors: Named) -> str:
         model.build(int(sample.layer_state.partition(".")[0]), at_start=False)
         layer_state = model.layer_states[sample.layer_state]
-        layer_state.load(_state({name: tensor for name, tensor in tensors.items() if not name.startswith("sum ")}))
+        given = _state(tensors)
+        layer_state.load({name: tensor for name, tensor in given.items() if not name.startswith(("sum ", "tied "))})
+        tied = {name.removeprefix("tied "): tensor for name, tensor in given.items() if name.startswith("tied ")}
+        for tie in tied.keys() & model.layer_states.keys():
+            model.layer_states[tie].load_weights(tied)
         if layer_state.digests().state != sample.before:
             raise CorruptSample
         bucket = Bucket([layer_state], self._profile.order.micro_batches, model.device)
