@@ -52,6 +52,8 @@ def test_weights_beyond_the_memory_of_any_process(tmp_path: Path) -> None:
         run.wait()
     assert sum(file.stat().st_size for file in tmp_path.rglob("*.safetensors")) > 864 * MIB
     assert 300 * MIB < max(peaks) <= 700 * MIB
+    omissions = [line for line in run.errors.splitlines() if "could not be compared" in line]
+    assert len(omissions) == 1 and "the initial weights" in omissions[0]
 
 
 def test_a_resume_with_other_stages(tmp_path: Path) -> None:

@@ -1,6 +1,7 @@
 """Cuts a model into layers, each of which runs the model's own `forward` with only its own weights.
 
     shell.py                 runs `forward` for one layer. The rest is for a job's `model`:
+    building.py              calls the builder, and readies the module as a plain loop would
     hollow.py, deferred.py   build the model without memory, and give one layer's weights their initial values
     calls.py, values.py      see the calls in `forward`, and describe their results
     trial.py, finding.py     find the cuts in the preflight, and compare the layers with the whole model

@@ -18,7 +18,7 @@ from torch import Tensor, nn
 from torch.overrides import TorchFunctionMode
 
 from unbroken.cutting.attributes import containers_in
-from unbroken.cutting.hollow import places_of_tensors
+from unbroken.cutting.building import places_of_tensors
 from unbroken.cutting.shell import Place, place, run_forward
 from unbroken.cutting.values import Values, needs_only_a_form, tensors_in
 from unbroken.numerics.after_step import has_after_step

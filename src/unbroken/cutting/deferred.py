@@ -37,6 +37,8 @@ _READ_MEMORY = {"numpy", "tolist", "data_ptr", "untyped_storage", "storage", "ap
 _READ_MEMORY |= {f"__{name}__" for name in ("array", "deepcopy", "dlpack", "format", "reduce_ex", "repr")}
 """The methods of a tensor that reach its memory without an operation."""
 _CHANGE_MEMORY = ("resize_", "resize_as_", "set_")
+_aten = torch.ops.aten
+_LEAVE_UNSET = {_aten.empty, _aten.empty_like, _aten.empty_strided, _aten.new_empty, _aten.new_empty_strided}
 
 Advances = dict[str, Tensor]
 """The state of a generator after a draw, by the hash of the draw and the state before it."""
@@ -77,11 +79,14 @@ class _Operation:
 
 
 class Tape(TorchDispatchMode):
-    def __init__(self, advances: Advances, on_operation: Callable[[], None]) -> None:
-        """`advances` may be shared among tapes. `on_operation` is called for each that is not on `meta`."""
+    def __init__(self, advances: Advances, on_operation: Callable[[], None], draws_as_the_builder: bool) -> None:
+        """`advances` may be shared among tapes. `on_operation` is called for each that is not on `meta`.
+
+        `draws_as_the_builder` gives the very values of a plain call, which takes the time of all its draws.
+        """
         super().__init__()  # type: ignore[no-untyped-call]
         self._advances, self._on_operation = advances, on_operation
-        self._seed = torch.initial_seed()
+        self._seed = None if draws_as_the_builder else torch.initial_seed()
         self.has_loaded = False
         """Whether the builder has copied values from elsewhere into a large tensor."""
         self._operations: list[_Operation] = []
@@ -142,7 +147,7 @@ class Tape(TorchDispatchMode):
         has_values = not any(map(self._memory_of, tensors))
         is_small = bool(tensors) and all(tensor.numel() <= _FEW_ELEMENTS for tensor in tensors)
         if has_values and is_small and not operator_name(func).startswith(("new_", "repeat")):
-            return func(*args, **kwargs)
+            return _call(func, *args, **kwargs)
         shapes = _on_meta(func, args, kwargs)
         if shapes is None or (has_values and sum(one.nbytes for one in _leaves(shapes)) < _SMALL_BYTES):
             return self._at_once(func, args, kwargs)
@@ -160,7 +165,7 @@ class Tape(TorchDispatchMode):
     def _at_once(self, func: Any, args: Any, kwargs: Any) -> Any:
         if any(map(self._memory_of, _tensors_in((args, kwargs)))):
             args, kwargs = self.compute(_mapped(Tensor, self.source_of, (args, kwargs)))
-        return func(*args, **kwargs)
+        return _call(func, *args, **kwargs)
 
     def _record(
         self, func: Any, args: Any, kwargs: Any, written: Sequence[Tensor], results: Sequence[Tensor], is_random: bool
@@ -276,6 +281,13 @@ def _mark_of(tensor: Tensor) -> object:
         return version_of(tensor), tensor_digest(tensor)
 
 
+def _call(function: Any, /, *args: Any, **kwargs: Any) -> Any:
+    """Memory that the builder leaves uninitialised is zero, so that every process has the same."""
+    result = function(*args, **kwargs)
+    is_unset = getattr(function, "overloadpacket", None) in _LEAVE_UNSET
+    return result.zero_() if is_unset else result
+
+
 def _run(operation: _Operation, storages: dict[Memory, UntypedStorage]) -> None:
     if any(_mark_of(tensor) != mark for tensor, mark in operation.marks):
         raise Refused(
@@ -283,7 +295,7 @@ def _run(operation: _Operation, storages: dict[Memory, UntypedStorage]) -> None:
             "for each weight, or load the weights with `torch.load(mmap=True)` or safetensors."
         )
     args, kwargs = _mapped(Deferred, lambda one: one.within(storages[one.memory]), operation.arguments)
-    call = partial(operation.function, *args, **{name: kwargs[name] for name in kwargs.keys() - {"generator"}})
+    call = partial(_call, operation.function, *args, **{name: kwargs[name] for name in kwargs.keys() - {"generator"}})
     if operation.seed is None:
         results = call()
     else:

@@ -43,16 +43,22 @@ _HIDDEN = (
 class Pieces:
     """Builds the layers of one model."""
 
-    def __init__(self, job: Job) -> None:
+    def __init__(self, job: Job, draws_as_the_builder: bool = False) -> None:
+        """`draws_as_the_builder` is as for `Tape`."""
         assert job.model is not None
+        self._draws_as_the_builder = draws_as_the_builder
         self._builder, self._seed, self._advances = job.model, job.seed, Advances()
 
     def hollow(self) -> Hollow:
-        return Hollow(self._builder, self._seed, self._advances)
+        return Hollow(self._builder, self._seed, self._advances, self._draws_as_the_builder)
 
     def build(self, outline: Outline, index: int) -> Piece:
         hollow = self.hollow()
         hollow.fill(outline.layers[index].tensors & hollow.tensors.keys())
+        return self.assemble(hollow, outline, index)
+
+    def assemble(self, hollow: Hollow, outline: Outline, index: int) -> Piece:
+        """Takes a model in which the layer's tensors have been filled."""
         return named_piece(Anatomy(hollow.model, outline.blocks), outline, index)
 
 
@@ -108,10 +114,6 @@ def _find_outline(model: Model) -> Outline:
             model.in_precision(trial.run)(inputs)
         return trial
 
-    in_eval_mode = [module for module in hollow.model.modules() if hollow.model.training and not module.training]
-    hollow.model.train()
-    for module in in_eval_mode:
-        module.training = False
     trial = run_trial()
     outline = trial.with_values(trial.with_values(trial.outline(), "passes_on"), "passes_on_in_eval")
     if job.eval_dataset is not None:
@@ -119,6 +121,8 @@ def _find_outline(model: Model) -> Outline:
             outline = run_trial().with_values(outline, "passes_on_in_eval")
     _check_after_steps(anatomy, outline)
     outline = replace(outline, tied=_ties(anatomy, outline))
+    weight_bytes = sum(tensor.numel() * tensor.itemsize for tensor in anatomy.tensors.values())
+    outline = replace(outline, weight_bytes=weight_bytes, calls_init_weights=hollow.has_called_init_weights)
     return _Comparison(model, pieces, trial, outline).run()
 
 

@@ -1,59 +1,54 @@
 """Builds a model whose weights take no memory, and gives them their initial values on request."""
 
 import inspect
-from collections.abc import Callable, Collection, Iterator
-from contextlib import AbstractContextManager, nullcontext
+from collections.abc import Callable, Collection
 from types import CodeType
 
 import torch
 from torch import Tensor, nn
 
+from unbroken.cutting.building import build, on_the_cpu, places_of_tensors, seed_for_building
 from unbroken.cutting.deferred import Advances, Deferred, Tape
-from unbroken.cutting.shell import Place, stand_in
+from unbroken.cutting.shell import stand_in
 from unbroken.device.interface import default_device
 from unbroken.errors import Refused
-from unbroken.numerics.digests import keyed
 from unbroken.numerics.overlap import overlapping_within
-from unbroken.torch_private import is_compiled_module, set_data
+from unbroken.torch_private import set_data
 
 _LOADING = ("load_state_dict", "from_pretrained")
 _SET_NO_VALUES = ("__init__", "__deepcopy__", "_apply")
 """Constructors, copies and conversions."""
 
 
-def places_of_tensors(model: nn.Module) -> Iterator[tuple[str, Place, Tensor]]:
-    """Each use of a parameter, a buffer or a tensor that is a plain attribute, with its path."""
-    for prefix, module in model.named_modules(remove_duplicate=False):
-        registered = (module.named_parameters, module.named_buffers)
-        found = [item for named in registered for item in named(recurse=False, remove_duplicate=False)]
-        for name, value in (*found, *vars(module).items()):
-            if isinstance(value, Tensor):
-                yield f"{prefix}.{name}".removeprefix("."), (module, name), value
-
-
 class Hollow:
     """The whole model, in which each tensor holds a `stand_in` until it is filled. It is the same in every process."""
 
-    def __init__(self, builder: Callable[[], nn.Module], seed: int, advances: Advances) -> None:
-        default_device().seed(keyed(seed, "model"))
+    def __init__(
+        self, builder: Callable[[], nn.Module], seed: int, advances: Advances, draws_as_the_builder: bool
+    ) -> None:
+        seed_for_building(seed)
         self._callers: dict[int, CodeType] = {}
         """The functions within which the builder has worked on tensors."""
         self._has_constructed = self._has_own_values = False
         """Whether it has done so in a constructor, and whether it has set values afterwards."""
-        self._tape = Tape(advances, self._note_operation)
-        with _on_the_cpu(), self._tape.recording():
+        self._tape = Tape(advances, self._note_operation, draws_as_the_builder)
+        with on_the_cpu(), self._tape.recording():
             self.model = self._build(builder)
         self.tensors: dict[str, Tensor] = {}
         """Each by its first path."""
         self._sources: dict[str, Deferred | Tensor] = {}
-        with _on_the_cpu():
+        with on_the_cpu():
             self._take_values_out()
 
     def fill(self, paths: Collection[str]) -> None:
-        with _on_the_cpu():
+        with on_the_cpu():
             values = self._tape.compute({path: self._sources[path] for path in paths})
         for path, value in values.items():
             self._set(path, value)
+
+    def put(self, path: str, value: Tensor) -> None:
+        """Fills a tensor with another value than its initial one."""
+        self._set(path, value)
 
     def empty(self, paths: Collection[str]) -> None:
         for path in paths:
@@ -68,26 +63,11 @@ class Hollow:
         return torch.device("cpu") if name in vars(self.model.get_submodule(owner)) else default_device().torch_device
 
     def _build(self, builder: Callable[[], nn.Module]) -> nn.Module:
-        model = builder()
-        if not isinstance(model, nn.Module):
-            raise Refused(f"The builder of `model` returned {type(model).__name__}, not an nn.Module.")
-        if is_compiled_module(model):
-            raise Refused("The builder of `model` compiles the whole model. Give the Job compile=True instead.")
-        if any(map(nn.parameter.is_lazy, (*model.parameters(), *model.buffers()))):
-            raise Refused(f"{type(model).__name__} has weights with no value yet. Give a lazy module its sizes.")
-        is_on_meta = any(parameter.is_meta for parameter in model.parameters())
-        initialize = self._pending_initializer(model)
-        if is_on_meta and not initialize:
-            raise Refused(
-                f"The builder of `model` leaves {type(model).__name__} on the meta device, without `init_weights`. "
-                "Build it as for one process: its weights take no memory until a worker needs them."
-            )
-        if is_on_meta:
-            _leave_meta(model)
-        if initialize:
-            with torch.no_grad():
-                initialize()
-        return model
+        return build(builder, self._needs_init_weights)
+
+    def _needs_init_weights(self, model: nn.Module) -> bool:
+        self.has_called_init_weights = self._pending_initializer(model) is not None
+        return self.has_called_init_weights
 
     def _pending_initializer(self, model: nn.Module) -> Callable[[], object] | None:
         """torchtitan's models leave it to the trainer to call `init_weights`. A builder's own values must stay."""
@@ -150,21 +130,6 @@ class Hollow:
             for one, other in sorted(overlapping_within(dict(enumerate(values)))):
                 if self._is_trained(paths[one]):
                     raise _shares_memory(paths[one], paths[other])
-
-
-def _leave_meta(model: nn.Module) -> None:
-    """As `to_empty`, but ties stay, and what `init_weights` forgets is NaN."""
-    made: dict[Tensor, Tensor] = {}
-    for _, (module, name), tensor in list(places_of_tensors(model)):
-        if tensor.is_meta and tensor not in made:
-            value = torch.empty(tensor.shape, dtype=tensor.dtype).copy_(stand_in((), tensor.dtype, "cpu"))
-            made[tensor] = nn.Parameter(value, tensor.requires_grad) if isinstance(tensor, nn.Parameter) else value
-        setattr(module, name, made.get(tensor, tensor))
-
-
-def _on_the_cpu() -> AbstractContextManager[object]:
-    """So the initial weights are the same on every device. The mode is slow, and seldom needed."""
-    return nullcontext() if torch.get_default_device().type == "cpu" else torch.device("cpu")
 
 
 def _shares_memory(path: str, other: str) -> Refused:

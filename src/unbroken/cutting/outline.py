@@ -37,6 +37,10 @@ class Outline(msgspec.Struct, frozen=True):
     tied: tuple[tuple[tuple[int, str], ...], ...] = ()
     usual_log: tuple[str, ...] = ()
     """The log of the first micro-batch. A layer sends no log that is the same."""
+    weight_bytes: int = 0
+    """Of all the model's tensors."""
+    calls_init_weights: bool = False
+    """Whether the builder leaves that to the trainer."""
 
     def layer_of(self, current: int, block: str | None, weights: Set[str]) -> int:
         """The layer that makes a call, given the one that made the call before."""

@@ -26,6 +26,7 @@ from unbroken.agent.checking.preflight_runner.passed_checks import CheckedLayers
 from unbroken.agent.checking.preflight_runner.same_data import check_same_data
 from unbroken.agent.checking.preflight_runner.side_by_side import SideBySide
 from unbroken.agent.checking.preflight_runner.subprocesses import CallLog, Limits, in_child, supervisor
+from unbroken.agent.checking.preflight_runner.untouched_check import comparing
 from unbroken.agent.init_from.forked_job import as_forked
 from unbroken.cutting.finding import find_outline, with_layers
 from unbroken.cutting.outline import Outline
@@ -160,8 +161,12 @@ def _preflight(
     if not (layers := recalled and confirmed(job, limits, pool, recalled)):
         if recalled and outline:  # It was another host's.
             job = model.job = with_layers(as_loaded, outline := _outline_of(as_loaded, limits))
-        layers = check_layers(job, limits, saved_step, pool, passed.newly_offered if passed else lambda: None)
-        layers = msgspec.structs.replace(layers, outline=outline)
+        has_spare_core = pool.has_room_for_two(0) and not default_device().runs_ahead
+        with comparing(as_loaded, outline, limits, has_spare_core) as compared:
+            layers = check_layers(job, limits, saved_step, pool, passed.newly_offered if passed else lambda: None)
+            # The other checks come first, since their refusals name a cause. Another host's verdict covers this one.
+            omissions = compared() if layers.is_own else []
+        layers = msgspec.structs.replace(layers, outline=outline, skipped=(*layers.skipped, *omissions))
         if passed and layers.is_own:
             passed.remember(layers)
     for warning in layers.skipped:
