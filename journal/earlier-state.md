@@ -4,7 +4,8 @@
 110 ms or more of llama-12's step, and 3.5 s of 4.9 on a GPU. And with two replicas, 18 of 78 single losses cost a restore, since an update that two machines began needs both hashes.
 The cure that was suggested for the second needed that very copy.
 
-**Result.** Usually each layer state is copied by two of its holders, in idle time. All workers copy everything only if one lost host could leave a stage without a confirmed state. The run then uses the copies to *undo* an update that has lost its witness.
+**Result.** Every worker copies all of its state, in idle time: see [whole copies again](#whole-copies-again). The run uses the copies to *undo* an update that has failed or lost its witness.
+The next two sections describe what 0.4.0 did instead.
 
 ## When to copy everything
 
@@ -65,6 +66,16 @@ Its runs with two copies shared the machine with llama-12 and those with whole c
 
 In a stop, each layer state's first holder writes it, and the second only if that has not done so in time. So the store gets no more than before.
 [What is still lost](bugs/two-lost-shares-in-a-stalled-update.md) against `bbf2f81a` needs two lost machines in one stage.
+
+## Whole copies again
+
+Shares broke two promises: a stop [saved nothing](bugs/two-lost-shares-in-a-stalled-update.md) if two machines were lost in a stalled update, and the loss of two of three in any update cost a restore, although a holder was left.
+Any fixed number of copies has the same flaw with one more loss, so we took the option that the table above had put aside. It measured 1 to 2% for three holders with no bubble, the width of llama-12's groups.
+Pairs now copy in idle time too, where they used to copy after the decision.
+
+**The price** is in wide groups, whose copy no longer shrinks with their width, and in `TMPDIR`: two files of a stage's size take turns. Without room for the second, the one file is overwritten after the decision.
+
+**It deleted** the shares, `needs_whole_copies` with its four cases, the timing of updates, the rule for racks, `Vote.needs_earlier`, `Decision.keeps_earlier`, and the stop's own order for writing shares.
 
 ## One loss in a group of two
 

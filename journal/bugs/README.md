@@ -23,7 +23,11 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 | [Hosts that were stopped in turn during a long update saved nothing](stuck-stage-does-not-join-a-stop.md) | fixed |
 | [A stop saves nothing during the first update that stalls on most of a stage's holders](first-stall-of-all-holders-saves-nothing.md) | fixed |
 | [A stop in a stalled update saves nothing if a holder is lost too](lost-share-in-a-stalled-update.md) | fixed |
-| [A stop in a stalled update saves nothing if two machines of a stage are lost too](two-lost-shares-in-a-stalled-update.md) | **open** |
+| [Two lost machines in an update cost the unsaved steps, although a holder was left](two-lost-shares-in-a-stalled-update.md) | fixed |
+| [A short freeze, a stalled `TMPDIR` or a large stage crashed every replica at once](optional-work-ends-a-worker.md) | fixed |
+| [A refusal in an update lost all unsaved steps](failed-update-drops-the-step-before.md) | fixed |
+| [One lost host cost a restore while the cuts changed](holder-drops-a-layer-before-it-has-moved.md) | fixed |
+| [A shard with a flipped bit was reported as saved](flip-in-a-waiting-shard-is-saved.md) | fixed |
 | [A stop just after a tie saves nothing, if the coordinator has seen the tie](tie-drops-the-earlier-step.md) | **open** |
 | [Without room in `TMPDIR` or in memory, a stop in a long update saves nothing](long-update-without-room-in-tmpdir.md) | **open** |
 | [A `--retract` to a damaged checkpoint was no longer taken back](failed-retract-is-not-taken-back.md) | fixed |
@@ -400,6 +404,7 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 | [`verify` passed a run whose older checkpoint had been deleted with its folder](verify-misses-a-deleted-older-checkpoint.md) | fixed |
 | [verify failed a mended run for good, if a spot check had failed after the run's end](retracted-finish-fails-verify.md) | fixed |
 | [A state hash does not cover the shape of an optimizer's tensor](shape-of-an-optimizer-s-tensor.md) | not a bug |
+| [A restore kept the later values of `unchecked` attributes](restore-keeps-unchecked-attributes.md) | fixed |
 
 ## Security
 
@@ -466,6 +471,7 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 | [A host that missed the run's failure stayed paused for ever, and hid the failure](host-misses-the-failure.md) | fixed |
 | [A host that was cut off from all others could keep the run paused for ever](cut-off-host-outlasts-the-others.md) | fixed |
 | [A host that woke after --from-save made the run fail with "the checkpoint is damaged"](old-host-fails-the-run-after-from-save.md) | fixed |
+| [Healthy hosts crashed when the network returned](agent-reads-a-closed-line.md) | fixed |
 | [A host waited in silence if its first load of the job hung](first-load-of-the-job-hangs.md) | **open** |
 | [A host whose terminal had closed exited as if its job had failed](closed-terminal-changes-the-status.md) | fixed |
 | [A job that failed to load only in the workers left the run paused for ever](failed-loads-pause-for-ever.md) | fixed |

@@ -1,19 +1,15 @@
-# A stop in a stalled update saves nothing if two machines of a stage are lost too
+# Two lost machines in an update cost the unsaved steps, although a holder was left
 
-Severity: lost work. Status: open. It is what remains of [a regression](lost-share-in-a-stalled-update.md) since bbf2f81a, which needed only one surviving holder of each stage.
+Severity: lost work. Status: fixed. It was what remained of [a regression](lost-share-in-a-stalled-update.md) since bbf2f81a.
 
-**How it showed.** The update of three replicas never ended, two of them were killed, and the stop that followed saved no step.
+**How it showed.** The update of three replicas never ended, two of them were killed, and the stop that followed saved no step. Without any stall, two of three that were killed in an update took the run back to its checkpoint.
 
-**Found by.** The author of the last fix.
+**Found by.** The author of the last fix, and the second case by an independent tester of the core.
 
-**Cause.** Each layer state is copied by [two holders](../earlier-state.md#two-copies). So all of this must come together:
+**Cause.** Each layer state was copied by only two holders. The survivor could neither have its update confirmed nor undo it.
 
-- Every stage has three or more machines, no rack has all of a stage's machines but one, the update runs none of the job's code, and the last update was quick. Otherwise all holders copy everything.
-- An update stalls until the stop's timeout, so that some stage has no two machines that finish it.
-- Two machines that share a layer state are dead or frozen, or cannot reach the store. They may be in one rack.
+**Fix.** [Every holder copies all of its state](../earlier-state.md#whole-copies-again), in idle time.
 
-**Fix.** None. Only a whole copy on every holder outlasts the loss of all others. That is a change of one line in `share_of`, and the entry says what it would cost.
+**Cost.** That entry has it. `TMPDIR` should have room for three times a worker's stage. With room for twice, the copy is made after the decision, while the step waits.
 
-**Cost.** The steps since the last checkpoint are computed again.
-
-**Test.** `tests/simulation/test_single_losses.py::test_a_stop_in_a_stalled_update_saves_although_two_holders_are_lost` is expected to fail.
+**Test.** `tests/simulation/test_single_losses.py::test_a_stop_in_a_stalled_update_saves_although_two_holders_are_lost` and `test_all_but_one_of_a_stage_s_machines_are_lost_in_an_update`.

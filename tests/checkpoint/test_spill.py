@@ -19,7 +19,7 @@ from tests.support.servers import eventually
 from tests.worker.test_memory import save, write_all
 from unbroken.checkpoint import spill
 from unbroken.checkpoint.held_shards import Group, HeldShards
-from unbroken.checkpoint.shards import decode, read_tensors
+from unbroken.checkpoint.shards import decode, read_tensors, serialise, write_shard
 from unbroken.checkpoint.store import open_store
 from unbroken.checkpoint.store.base import Unreadable
 from unbroken.checkpoint.writer import Writer
@@ -122,3 +122,9 @@ def test_a_checkpoint_is_written_whatever_becomes_of_its_optional_work(
     save(writer, {"0": {"0.weight": torch.ones(MIB)}}, room=0)
     assert read_tensors(store, write_all(writer, told)[0])["0.weight"].equal(torch.ones(MIB))
     writer.close(PATIENCE)
+
+
+def test_a_shard_whose_header_has_changed_while_it_waited_is_not_reported_as_written(tmp_path: Path) -> None:
+    ((data, contents),) = serialise({"0": {"0.weight": torch.ones(2, 3)}})
+    with pytest.raises(Unreadable):
+        write_shard(open_store(str(tmp_path)), "shard", bytes(data).replace(b"[2,3]", b"[3,3]"), contents)

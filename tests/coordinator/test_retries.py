@@ -37,7 +37,7 @@ def test_a_single_worker_retries_its_own_work_even_an_update(tmp_path: Path) -> 
             trial.arm(phase, "raise").fired()
             settled(run, 1, since=run.events.index(run.wait_for("warning", since=since)))
         trial.finish(run)
-        assert len(run.all("restored")) == 1 and not run.all("evicted")
+        assert not run.all("restored") and not run.all("evicted")
 
 
 def test_a_host_that_always_raises_is_evicted_and_returns_once_fixed(tmp_path: Path) -> None:

@@ -386,13 +386,13 @@ def test_the_state_from_before_an_update_is_kept_off_the_disk(
     assert model.digests() == digests
 
 
-def test_a_share_that_has_no_room_on_the_gpu_goes_to_the_host_beside_the_step(monkeypatch: pytest.MonkeyPatch) -> None:
+def test_a_copy_that_has_no_room_on_the_gpu_goes_to_the_host_beside_the_step(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr("unbroken.worker.earlier_state._SMALL_BYTES", 0)
     monkeypatch.delattr(EarlierState, "_clone")
     model, earlier = _trained(), EarlierState(5, 1 << 30)
     replica: Any = SimpleNamespace(model=model, state_hashes=StateHashes(1, digests := model.digests()))
-    earlier.begin(replica, digests.keys(), spare_memory=0)
-    earlier.renew(replica, 0, digests.keys())
+    earlier.begin(replica, spare_memory=0)
+    earlier.renew(replica, 0)
     for layer_state in model.layer_states.values():
         for trainable in layer_state.trainables:
             trainable.parameter.data.zero_()

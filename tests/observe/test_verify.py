@@ -26,7 +26,7 @@ from unbroken.checkpoint.catalog import read_manifest, read_shard, saved_steps
 from unbroken.checkpoint.ledger.entries import SNAPSHOT, entry_path, seal
 from unbroken.checkpoint.manifest import Manifest
 from unbroken.checkpoint.records.logs import Evidence, read_evidence, read_terms
-from unbroken.checkpoint.shards import write_shard
+from unbroken.checkpoint.shards import encode, join, write_shard
 from unbroken.checkpoint.store import Store, open_store
 from unbroken.checkpoint.store.base import OverQuota
 from unbroken.comm.messages import SequenceNumber
@@ -90,8 +90,8 @@ def forge_checkpoint(directory: Path, depth: int) -> None:
     old = next(shard for shard in manifest.shards if "4.bias" in shard.tensors.get("4", {}))
     tensors = safetensors.torch.load(read_shard(store, old))
     tensors["4.bias"] += 1
-    contents = {name: owner for owner, names in old.tensors.items() for name in names}
-    new = write_shard(store, old.path, safetensors.torch.save(tensors), contents)
+    parts, contents = encode({owner: {name: tensors[name] for name in names} for owner, names in old.tensors.items()})
+    new = write_shard(store, old.path, join(parts), contents)
     layer_states = dict(manifest.layer_states)
     new = new if depth == 2 else msgspec.structs.replace(new, tensors=old.tensors)
     shards = tuple(new if shard is old else shard for shard in manifest.shards)
@@ -115,8 +115,8 @@ def reinterpret(directory: Path, change: Callable[[torch.Tensor], torch.Tensor])
     old = next(shard for shard in manifest.shards if "4.bias" in shard.tensors.get("4", {}))
     tensors = safetensors.torch.load(read_shard(store, old))
     tensors["4.bias"] = change(tensors["4.bias"])
-    contents = {name: owner for owner, names in old.tensors.items() for name in names}
-    new = write_shard(store, old.path, safetensors.torch.save(tensors), contents)
+    parts, contents = encode({owner: {name: tensors[name] for name in names} for owner, names in old.tensors.items()})
+    new = write_shard(store, old.path, join(parts), contents)
     shards = tuple(new if shard is old else shard for shard in manifest.shards)
     forge_manifest(store, msgspec.structs.replace(manifest, shards=shards))
 

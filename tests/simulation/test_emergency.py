@@ -15,6 +15,7 @@ from unbroken.checkpoint.ledger import changes as c
 from unbroken.checkpoint.manifest import folder, shard_prefix
 from unbroken.checkpoint.records.logs import read_terms
 from unbroken.checkpoint.store import NoRoom
+from unbroken.checkpoint.store.timeouts import RepeatingStore
 from unbroken.comm import messages as m
 from unbroken.comm.settings import KEPT, Cadence
 from unbroken.coordinator.effects import Send
@@ -148,6 +149,23 @@ def test_a_replica_writes_the_shards_in_which_another_has_a_flipped_bit(seed: in
     for layer_state in script.run.hosts[flipped].workers[0].trainer.model.layer_states.values():
         layer_state.moment ^= 1
     assert _stop(script) == [4]
+
+
+def test_a_copy_that_changes_while_its_upload_waits_is_written_again(
+    seed: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def flip_once_and_put(store: RepeatingStore, path: str, data: memoryview) -> object:
+        if path.endswith(".safetensors") and not flipped:
+            flipped.append(path)
+            data[-1] ^= 1
+        return put(store, path, data)
+
+    script, put, flipped = _training(seed, (1, 1), 1), RepeatingStore.put, []
+    monkeypatch.setattr(RepeatingStore, "put", flip_once_and_put)
+    script.wait(0.1)
+    _lose_the_coordinator(script)
+    assert _stop(script) == [4] and flipped
+    assert flipped[0] not in [shard.path for shard in catalog.read_manifest(script.run.storage.files, 4).shards]
 
 
 @pytest.mark.parametrize("coordinator", ["lives", "dies"])

@@ -15,6 +15,7 @@ from unbroken.comm import messages as m
 from unbroken.comm.settings import Cadence
 from unbroken.coordinator.disputes import Referee
 from unbroken.coordinator.effects import Send
+from unbroken.errors import Refused
 from unbroken.plan.layout import LayoutConfig
 from unbroken.worker.attempt import Attempt
 
@@ -90,29 +91,33 @@ def test_a_copy_with_a_flipped_bit_is_not_trained_on(seed: int) -> None:
     assert script.undone() == [5] and script.events(events.Restored)
 
 
-@pytest.mark.parametrize(
-    ("hosts", "stages", "copies"),
-    [((1, 1, 1), 1, False), ((6,), 2, False), ((2, 2), 1, True), ((5,), 2, True)],
-    ids=str,
-)
-def test_each_layer_state_is_copied_only_twice_unless_a_stage_has_two_parties(
-    hosts: tuple[int, ...], stages: int, copies: bool
-) -> None:
-    script = _deciding_step_5(hosts, stages, 0)
-    held = [worker.trainer.earlier_state.copy for worker in script.run.workers.values()]
-    assert all(copy.places.keys() == copy.state.digests.keys() for copy in held) == copies
-    twice = sorted(2 * [*script.run.profile.layer_states()])
-    assert copies or sorted(name for copy in held for name in copy.places) == twice
+@pytest.mark.parametrize("seed", JITTERS)
+@pytest.mark.parametrize(("hosts", "stages"), [(3, 1), (6, 2), (7, 1)], ids=str)
+def test_all_but_one_of_a_stage_s_machines_are_lost_in_an_update(hosts: int, stages: int, seed: int) -> None:
+    script = _deciding_step_5((0, *[1] * hosts), stages, seed)
+    _, *lost = script.dp_groups()[0]
+    for host in script.run.hosts:
+        if any(worker in host.workers for worker in lost):
+            host.kill()
+    script.finish()
+    assert script.undone() == [5] and not script.events(events.Restored)
 
 
-@pytest.mark.parametrize("reason", ["the job's code", "a slow update", "no warning sign"])
-def test_three_parties_save_the_step_before_an_update_that_hangs_on_all(
-    reason: str, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    if reason == "a slow update":
-        monkeypatch.setattr("unbroken.worker.trainer.LONG_UPDATE", 0.0)
-    elif reason == "the job's code":
-        monkeypatch.setattr("tests.simulation.arithmetic.Model.updates_run_job_code", lambda _: True)
+@pytest.mark.parametrize("seed", JITTERS)
+@pytest.mark.parametrize("raises", ["all", "one stage"])
+def test_an_update_that_is_refused_leaves_the_step_before_to_save(raises: str, seed: int) -> None:
+    def refuse() -> None:
+        raise Refused("The job is refused at step 5, in its update.")
+
+    script = _deciding_step_5((0, 1, 1, 1, 1), 2, seed)
+    script.run.errors.bug = "a refusal", 5
+    for worker in script.run.workers.values() if raises == "all" else script.dp_groups()[1]:
+        worker.trainer.after_update = refuse
+    script.until_event(events.Failed)
+    assert catalog.saved_steps(script.run.storage.files) == [4]
+
+
+def test_three_parties_save_the_step_before_an_update_that_hangs_on_all() -> None:
     script = _deciding_step_5((0, 1, 1, 1), 1, 0)
     script.declare("leave")
     for worker in (workers := list(script.run.workers.values())):
@@ -128,7 +133,7 @@ def test_three_parties_save_the_step_before_an_update_that_hangs_on_all(
     ("hosts", "stages", "spared"), [(3, 1, 1), (6, 2, 0), (6, 2, 1), (6, 2, 4), (20, 1, 0), (20, 1, 1)], ids=str
 )
 @pytest.mark.parametrize("in_files", [False, True], ids=["in memory", "in files"])
-def test_the_shares_make_up_the_step_before_an_update_that_stalls_on_most_holders(
+def test_the_copies_make_up_the_step_before_an_update_that_stalls_on_most_holders(
     hosts: int, stages: int, spared: int, coordinator: str, in_files: bool, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     if in_files:
@@ -185,19 +190,18 @@ def _saved_by_a_stop(script: Script, lost: Collection[int], how: str = "kill") -
 
 @pytest.mark.parametrize("how", ["kill", "freeze"])
 @pytest.mark.parametrize(("hosts", "stages"), [((1, 1, 1), 1), ((3, 2, 1), 1), ((1,) * 6, 2)], ids=str)
-def test_the_shares_outlast_the_loss_of_any_one_machine(hosts: tuple[int, ...], stages: int, how: str) -> None:
+def test_the_copies_outlast_the_loss_of_any_one_machine(hosts: tuple[int, ...], stages: int, how: str) -> None:
     for victim in range(1, len(hosts) + 1):
         assert _saved_by_a_stop(_stalled_in_update_5(hosts, stages), [victim], how) == [4]
 
 
-def test_a_stop_writes_only_one_of_a_layer_state_s_two_copies() -> None:
+def test_a_stop_writes_only_one_of_a_layer_state_s_copies() -> None:
     script = _stalled_in_update_5((1, 1, 1), 1)
     assert _saved_by_a_stop(script, lost=()) == [4]
     shards = [path for path in script.run.storage.files.list(folder(4)) if path.endswith(".safetensors")]
     assert len(shards) == len(script.run.profile.layer_states())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/two-lost-shares-in-a-stalled-update.md")
 def test_a_stop_in_a_stalled_update_saves_although_two_holders_are_lost() -> None:
     assert _saved_by_a_stop(_stalled_in_update_5((1, 1, 1), 1), [1, 2]) == [4]
 

@@ -68,7 +68,7 @@ def test_the_last_copy_does_not_count_against_the_room_for_the_next(monkeypatch:
 
 @pytest.mark.parametrize("idle_pieces", [0, 1, 100])
 @pytest.mark.parametrize("disk", ["has room", "fills up"])
-def test_a_share_is_copied_ahead_and_leaves_the_last_one_whole(
+def test_the_state_is_copied_ahead_and_leaves_the_last_one_whole(
     idle_pieces: int, disk: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     free = [1 << 40]
@@ -84,14 +84,14 @@ def test_a_share_is_copied_ahead_and_leaves_the_last_one_whole(
     for step in range(1, 6):
         hashes = StateHashes(step, {name: one.digests() for name, one in live.items()})
         replica = SimpleNamespace(state_hashes=hashes, model=SimpleNamespace(layer_states=live))
-        assert earlier.begin(replica, {"1"}, 1 << 30)
+        assert earlier.begin(replica, 1 << 30)
         pieces = [earlier.advance() for _ in range(idle_pieces)]
         assert not (idle_pieces == 100 and pieces[-1]) and (last is None or copied() == last)
         free[0] = 0 if disk == "fills up" and step > 1 else free[0]
-        earlier.renew(replica, 1 << 30, {"1"})
+        earlier.renew(replica, 1 << 30)
         weights["1"].data += 1
-        assert copied() == (last := {"1": hashes.digests["1"].state})
-        assert not earlier.precedes(StateHashes(step + 1, hashes.digests))
+        assert copied() == (last := {name: one.state for name, one in hashes.digests.items()})
+        assert earlier.precedes(StateHashes(step + 1, hashes.digests))
 
 
 class _LateStarter(torch.optim.SGD):

@@ -234,3 +234,13 @@ def test_the_run_waits_for_a_silent_worker_that_may_have_the_only_copy(memory: i
     parts = Mock(profile=PROFILE, deadline=5, generation=1, live=live, decisions={}, usable=list)
     current: Any = SimpleNamespace(command=command, members=set(held))
     assert Recovery(parts, parts, parts, parts, parts).can_do_without({"c"}, current, 1) == goes_on
+
+
+def test_a_holder_with_room_keeps_what_its_replica_is_to_hand_over(fleet: Fleet) -> None:
+    """That replica may die before anyone has it."""
+    first, old, new = pipeline("a"), pipeline("ab"), pipeline("b", "c")
+    fleet.start(first, others="bc", memory=1 << 30)
+    fleet.assign(old, moves(first, old))
+    outcomes = fleet.assign(new, tuple(m.Transfer(name, "a", "c") for name in "345"))
+    assert_loaded(fleet, new, outcomes)
+    assert fleet.trainers["b"].replica.state_hashes.digests == fleet.digests

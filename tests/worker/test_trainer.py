@@ -1,5 +1,6 @@
 """One worker's `Trainer` in the test's own process, given its tasks in orders that real faults seldom produce."""
 
+import dataclasses
 import gc
 import socket
 import weakref
@@ -36,7 +37,7 @@ from unbroken.plan.layout import Chunk, Layout, LayoutConfig
 from unbroken.preflight.profile import Cost, JobProfile, LayerProfile
 from unbroken.worker.catch_up import StateTransfer
 from unbroken.worker.loading import CheckpointReader
-from unbroken.worker.protocol import Apply, CatchUp, Compute, Load, Outcome, Stop, WorkerProtocol
+from unbroken.worker.protocol import Apply, CatchUp, Compute, Load, LoadEarly, Outcome, Stop, Undo, WorkerProtocol
 from unbroken.worker.replica import Numerics, Replica
 from unbroken.worker.spot_checks import SpotChecks, _SampledUpdate
 from unbroken.worker.trainer import Trainer
@@ -157,14 +158,20 @@ def test_a_new_layout_frees_a_step_that_was_voted_on_and_never_decided(trainer: 
     assert trainer.perform(Apply(decision.voted_seq, decision)).state_hashes == after_one_step()
 
 
-def test_an_update_that_raises_halfway_leaves_no_state(trainer: Trainer) -> None:
-    decision = decide(trainer, 1)
+@pytest.mark.parametrize("has_copy", [True, False])
+def test_an_update_that_raises_halfway_is_undone_or_leaves_no_state(
+    trainer: Trainer, has_copy: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    if not has_copy:
+        monkeypatch.setattr(trainer.earlier_state, "renew", lambda *_: None)
+    decision, before = decide(trainer, 1), trainer.replica.state_hashes
     optimizer = trainer.replica.model.layer_states["1"].optimizer
     assert optimizer
     optimizer.register_step_pre_hook(lambda *_: 1 // 0)
     outcome = trainer.perform(Apply(decision.voted_seq, decision))
     assert outcome.problem and (outcome.problem.kind, outcome.problem.step) == ("raised", 2)
-    assert not (outcome.state_hashes.digests or trainer.replica.model.layer_states or trainer.stage)
+    assert outcome.state_hashes == (before if has_copy else m.StateHashes()) and not trainer.stage
+    assert trainer.replica.model.digests() == outcome.state_hashes.digests
 
 
 @pytest.mark.parametrize("corrupt", [False, True])
@@ -260,3 +267,22 @@ def test_each_layer_s_update_is_due_on_another_machine_once_in_any_period(traine
     replica = Mock(model=Mock(layer_states=states))
     due = [name for step in range(100, 132) for name in trainer.spot_checks._states_due_elsewhere(replica, step)]
     assert sorted(due) == sorted(states)
+
+
+@pytest.mark.parametrize("unchecked", [(), ("is_warm",)])
+def test_a_step_back_builds_layers_with_unchecked_attributes_anew(trainer: Trainer, unchecked: tuple[str, ...]) -> None:
+    replica = trainer.replica
+    replica.clear()
+    replica.model = empty_model(dataclasses.replace(JOB, unchecked=unchecked))
+    load(trainer, 2)
+    decision, before, layer = decide(trainer, 2), replica.state_hashes, replica.model.layers[0]
+    trainer.perform(Apply(decision.voted_seq, decision))
+    assert trainer.perform(Undo(decision.voted_seq, 1)).state_hashes == before
+    assert (replica.model.layers[0] is layer) == (not unchecked)
+
+
+def test_a_head_start_takes_on_the_checks_of_its_layout(trainer: Trainer) -> None:
+    seq, addresses = quiesce(trainer, 2), {ME: trainer.transport.address}
+    forecast = m.Assign(seq, m.RecentHistory(), LAYOUT, addresses, 0, {}, (), checks_all=True)
+    assert trainer.perform(LoadEarly(seq, forecast)).problem is None
+    assert trainer.spot_checks.checks_all

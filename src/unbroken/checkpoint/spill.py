@@ -20,7 +20,7 @@ import psutil
 
 from unbroken.checkpoint.shards import join
 from unbroken.checkpoint.store.base import PIECE_BYTES, Data, Unreadable, in_pieces
-from unbroken.comm.optional_work import Late, Work, begin, in_background
+from unbroken.comm.optional_work import OUT_OF_FILES, Late, Work, begin, in_background
 from unbroken.device.interface import get_device
 
 T = TypeVar("T")
@@ -28,7 +28,7 @@ T = TypeVar("T")
 MIN_BYTES = 64 << 10  # A smaller shard is not worth the disk.
 _DISK_RESERVE = 256 << 20
 _MEMORY_RESERVE = 256 << 20
-_SHORTAGES = (errno.ENOMEM, errno.EMFILE, errno.ENFILE)
+_SHORTAGES = (errno.ENOMEM, *OUT_OF_FILES)
 """A read that fails with one of these may succeed later."""
 
 

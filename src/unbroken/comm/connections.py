@@ -128,7 +128,7 @@ class PeerConnections:
         if name in self._peers:
             return
         folder = self._network.folder
-        if os.path.isdir(folder) and name in os.listdir(folder):
+        if os.path.lexists(f"{folder}/{name}") and "/" not in name and os.path.isdir(folder):
             peer = self._peers[name] = _Peer(f"{folder}/{name}", is_remote=False)
             with suppress(OSError):
                 self._shared[name] = Sender(folder, name)

@@ -154,8 +154,6 @@ class Decision(msgspec.Struct, frozen=True, omit_defaults=True):
     """For `Stepped.alone`."""
     tally: Tally = Tally()
     """A worker applies `result` only if it follows from this."""
-    keeps_earlier: bool = False
-    """Whether all workers copy their state before this update. One stage's copies alone would be no whole step."""
     on_trial: LayoutChange | None = None
     costs: MeasuredCosts | None = None
     """This and `on_trial` are for the next coordinator."""
@@ -728,8 +726,6 @@ class Vote(_Message, frozen=True, omit_defaults=True):
     """For the decision's tally."""
     paths: dict[str, Path] = {}
     """By the name of another site, the connection to it that has carried the most."""
-    needs_earlier: bool = False
-    """For `Decision.keeps_earlier`: see worker/earlier_state.py."""
 
 
 class Done(_Message, frozen=True):

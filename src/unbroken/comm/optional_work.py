@@ -19,6 +19,7 @@ from unbroken.errors import UnbrokenError
 
 T = TypeVar("T")
 
+OUT_OF_FILES = (errno.EMFILE, errno.ENFILE)
 _POLLS = 20
 """In each time limit. The `Stopwatch` takes a gap of more than two for a freeze."""
 _WAKE_SECONDS = 60.0

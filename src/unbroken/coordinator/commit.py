@@ -15,7 +15,7 @@ A commit is not a durable write. The workers' state is the record, and a step ha
 
     decided     Any worker that heard the decision passes it on to the next coordinator.
     agreed      The replicas' hashes match, and the `step` event is emitted. If they differ, the minority drops
-                its state. Without a majority, the run restores a checkpoint. If only one of two machines reports,
+                its state. Without a majority, the run restores a checkpoint. If only one of a stage's machines reports,
                 all workers undo the update, from their copies of the state before.
     recorded    The event is in the store's history, and a later recomputation must reproduce it.
     saved       A checkpoint has the state, which now survives the loss of every worker.
@@ -297,19 +297,9 @@ class CommitProtocol:
             pins=inputs.added_pins(votes, self.log.pins),
             alone=alone,
             tally=self.counter.tally(votes),
-            keeps_earlier=any(vote.needs_earlier for vote in votes.values()) or self._relies_on_one_rack(),
             on_trial=self.balancer.on_trial,
             costs=self.balancer.measured_costs,
         )
-
-    def _relies_on_one_rack(self) -> bool:
-        """Whether the loss of a rack could leave some stage's update with the word of only one machine."""
-        assert self.balancer.layout is not None
-        for group in self.balancer.layout.replica_groups:
-            machines = {m.machine_of(worker): self.membership.live[worker].peer.rack for worker in group}
-            if any(rack and size == len(machines) - 1 for rack, size in Counter(machines.values()).items()):
-                return True
-        return False
 
     def _layout_should_change(self) -> bool:
         members, rival_is_ahead = self.round.members, self.log.saved > self.state.step + 1

@@ -88,8 +88,8 @@ def become_learner(command: m.Learn, replica: Replica, transport: Transport, set
     replica.attempt, replica.state_hashes = None, m.StateHashes()
     replica.keep((), replica.profile.layer_states(command.layers))  # They are outdated, but need no rebuilding.
     replica.fit_buckets(0)
-    if any(state.has_own_optimizer for state in model.layer_states.values()):
-        model.keep(())  # A snapshot lacks what no update has changed, but a discarded one may have changed it.
+    if not replica.may_be_overwritten():
+        model.keep(())
     for index in command.layers:
         if index not in model.layers:
             with model.device.lasting_memory(), ties_as_built(model.layer_states.values()):

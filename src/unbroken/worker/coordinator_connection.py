@@ -6,6 +6,7 @@ import msgspec
 import zmq
 
 from unbroken.comm import messages as m
+from unbroken.comm.optional_work import OUT_OF_FILES
 from unbroken.comm.sockets import Connection, Network
 
 
@@ -23,25 +24,36 @@ class CoordinatorConnection:
         """Old connections stay open for a deadline, since one that closes before `Disconnect` means a crash."""
         self._last_full_report: m.Report | None = None
         self._moved = False
+        self._owed_route: m.Route | None = None
+        """One for which no socket could be opened yet."""
         self._stamp: m.Stamp | None = None
 
     def follow(self, route: m.Route) -> None:
         """Switches to a new coordinator or relay."""
-        self._last_full_report = None
+        self._last_full_report = self._owed_route = None
+        if self.connection is not None and self.connection.address == route.address:
+            return
+        try:
+            line = self._network.line(route.address, m.ToWorker)
+        except zmq.ZMQError as error:
+            if error.errno not in OUT_OF_FILES:
+                raise
+            self._owed_route = route
+            return
         if self.connection is not None:
-            if self.connection.address == route.address:
-                return
             self._poller.unregister(self.connection.socket)
             self.connection.send(m.Disconnect(self._worker, route.generation))
             self._closing.append((self._now, self.connection))
             self._moved = True
-        self.connection, self.world_size = self._network.line(route.address, m.ToWorker), 0
+        self.connection, self.world_size = line, 0
         self._poller.register(self.connection.socket, zmq.POLLIN)
 
     def receive(self, now: float) -> list[m.ToWorker]:
         self._now = now
         while self._closing and now - self._closing[0][0] > self._deadline:
             self._closing.popleft()[1].close()
+        if self._owed_route:
+            self.follow(self._owed_route)
         messages = self.connection.receive() if self.connection else []
         for message in messages:
             self.last_heard = now

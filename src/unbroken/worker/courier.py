@@ -35,13 +35,13 @@ class _Request(msgspec.Struct, tag=True, array_like=True):
 
 
 class _Reply(msgspec.Struct, tag=True, array_like=True):
-    """One parcel of the answer to a request. With no `shard_size`, the sender does not hold that shard."""
+    """One parcel of the answer to a request. The first has the `contents`, unless the sender lacks that shard."""
 
     number: int
     offset: int = 0
     part_size: int = 0
     shard_size: int = 0
-    contents: Contents = {}
+    contents: Contents | None = None
     data: bytes = b""
 
 
@@ -69,7 +69,7 @@ class Courier:
                 self._number += 1
 
     def _gather(self, source: str) -> Part | None:
-        data, contents = bytearray(), Contents()
+        data, contents = bytearray(), None
         while True:
             if not wait_awake(lambda seconds: self._arrived.acquire(timeout=seconds), self._deadline):
                 raise TimeoutError(f"{source} does not answer.")
@@ -78,9 +78,9 @@ class Courier:
             if reply.offset != len(data):
                 raise ConnectionError("A parcel was lost.")
             data += reply.data
-            contents |= reply.contents
+            contents = contents or reply.contents
             if len(data) >= reply.part_size:
-                return Part(memoryview(data), reply.shard_size, contents) if reply.shard_size else None
+                return Part(memoryview(data), reply.shard_size, contents) if contents else None
 
     def _take(self, sender: str, parcel: bytes) -> None:
         """The transport calls this with its lock held, so it must not block."""
@@ -98,6 +98,6 @@ class Courier:
         if part is None:
             return send(encode(_Reply(request.number)))
         for offset in range(0, len(part.data), _PARCEL_BYTES):
-            data, contents = bytes(part.data[offset : offset + _PARCEL_BYTES]), {} if offset else part.contents
+            data, contents = bytes(part.data[offset : offset + _PARCEL_BYTES]), None if offset else part.contents
             send(encode(_Reply(request.number, offset, len(part.data), part.shard_size, contents, data)))
         return None

@@ -23,7 +23,7 @@ from unbroken.checkpoint.ledger import LedgerState
 from unbroken.checkpoint.manifest import EMERGENCY_TAG
 from unbroken.checkpoint.shards import describe_shard
 from unbroken.checkpoint.store import NoRoom, Store
-from unbroken.checkpoint.store.base import Unreadable
+from unbroken.checkpoint.store.base import Unreadable, in_pieces
 from unbroken.checkpoint.store.side_by_side import side_by_side
 from unbroken.checkpoint.store.timeouts import ReadThreads, RepeatingStore, request_seconds
 from unbroken.comm import messages as m
@@ -31,9 +31,10 @@ from unbroken.comm.optional_work import never_fatal
 from unbroken.comm.parties import parties_alternating
 from unbroken.comm.system import REAL_SYSTEM, System
 from unbroken.comm.timings import timeout_scale
+from unbroken.device.host import digest_of_pieces
 from unbroken.numerics.digests import state_hash
 from unbroken.numerics.names import describe_state
-from unbroken.worker.earlier_state import LONG_UPDATE, Copy
+from unbroken.worker.earlier_state import Copy
 from unbroken.worker.emergency_files import File, HeldShard, as_files, batches, copy_of, cut_copy, cut_state, hash_of
 from unbroken.worker.protocol import HeldState, WorkerProtocol
 from unbroken.worker.state_access import StateAccess
@@ -47,7 +48,7 @@ _SILENCE = 0.25
 """For so long a leaving worker waits for a silent coordinator, or for half a deadline if that is shorter."""
 _PEERS, _RESERVES = 0.02, 0.2
 """How long a writer waits before it takes over its peers' shares, and how long each further set of writers waits."""
-_LONG_UPDATE = LONG_UPDATE
+_LONG_UPDATE = 0.05
 """A shorter update is awaited, since it leaves a later state."""
 _DISPUTE = 0.1
 """For so long, further replicas may decide a dispute about the live state."""
@@ -229,8 +230,6 @@ class EmergencyWriter:
         has_begun = not all(one.testimony.decision for one in found)  # The others are only behind, and will catch up.
         if not (is_due or has_begun):
             return disputed_seconds > -math.inf
-        if has_begun and not copy.places:  # With an empty share, a worker can only tell the others to begin.
-            return False
         effort = self._earlier_effort = self._effort_for(held, self._earlier_effort, copy)
         testimony = m.Testimony(held.testimony.worker, copy.state, None, {}, is_vetted=False)  # The step was reported.
         return self._take_part(checkpoints, replace(held, testimony=testimony), effort, ledger, found)
@@ -265,7 +264,7 @@ class EmergencyWriter:
         own = held.testimony
         if last and last.state == own.state and last.copy is copy:
             return last
-        turn = 0 if _is_a_share(copy) else _writers_in_turn(held).index(own.worker) // _WRITERS
+        turn = _writers_in_turn(held).index(own.worker) // _WRITERS
         return _Effort(own.state, self._system.monotonic() + turn * _RESERVES * self._timeout, copy)
 
     def _confirm(self, checkpoints: EmergencyCheckpoints, state: m.StateHashes) -> None:
@@ -317,7 +316,7 @@ class EmergencyWriter:
         def is_due(file: File) -> bool:
             return any(one.id not in stored for one in file) and changed.isdisjoint(one.id[0] for one in file)
 
-        missing = [list(filter(is_due, part)) for part in self._parts_in_turn(files, held, effort.copy)]
+        missing = [list(filter(is_due, part)) for part in self._parts_in_turn(files, held)]
         share = next(filter(None, missing), []) if has_testified else missing[0]
         if share or not has_testified:
             prefix = f"{emergency.new_prefix(ledger, own.state.step, held.seq)}{own.worker}{EMERGENCY_TAG}"
@@ -332,10 +331,8 @@ class EmergencyWriter:
             effort.write_at = now + (now - began) / 2 + _PEERS * self._timeout
         return has_more
 
-    def _parts_in_turn(self, files: list[File], held: HeldState, copy: Copy | None) -> list[list[File]]:
+    def _parts_in_turn(self, files: list[File], held: HeldState) -> list[list[File]]:
         """The files that fall to this worker, and then those that it writes if its replicas do not."""
-        if _is_a_share(copy):
-            return [[file for file in files if file[0].id[0] in self._trainer.share.first], files]
         replicas = _writers_in_turn(held)
         place, writers = replicas.index(held.testimony.worker), min(len(replicas), _WRITERS)
         return [files[(place + offset) % writers :: writers] for offset in range(writers)]
@@ -361,6 +358,8 @@ class EmergencyWriter:
             if not (is_wanted and all(state_hash(shard.tensors[one.id[0]]) == hash_of([one]) for one in file)):
                 return False
             self._store.put(shard.path, data)
+            if digest_of_pieces(in_pieces(data)) != shard.checksum:  # A bit may flip while a slow store is awaited.
+                return False
             effort.uploads[prefix, file[0].id] = shard
             return True
         finally:
@@ -369,10 +368,6 @@ class EmergencyWriter:
     def _still_holds(self, state: m.StateHashes) -> bool:
         now = self._trainer.replica.state_hashes
         return now.step == state.step and state.digests.items() <= now.digests.items()
-
-
-def _is_a_share(copy: Copy | None) -> bool:
-    return copy is not None and 0 < len(copy.places) < len(copy.state.digests)
 
 
 def _writers_in_turn(held: HeldState) -> list[str]:

@@ -117,18 +117,28 @@ class LayoutLoader:
     def _keep_current_state(self) -> set[str]:
         """Drops what is outdated or unneeded. State that is sent away stays for now, in case its receiver dies."""
         replica, agreed = self._replica, self._agreed
-        wanted = {*self._needed, *(transfer.layer_state for transfer in self._outgoing)}
         held = replica.state_hashes.digests
+        wanted = {*self._needed, *(transfer.layer_state for transfer in self._outgoing), *self._backups()}
         valid = [name for name in held if name in wanted and agreed.digests.get(name) == held[name]]
         replica.keep(valid, [*self._outdated, *self._worth_overwriting()])
         replica.state_hashes = m.StateHashes(agreed.step, replica.state_hashes.digests)
         return set(replica.state_hashes.digests)
 
+    def _backups(self) -> list[str]:
+        """Unneeded layer states that another holder is sending to their new place. That sender may die meanwhile."""
+        command, held = self._command, self._replica.state_hashes.digests
+        moving = {transfer.layer_state for transfer in command.transfers}
+        kept = [name for name in self._hand_over.owed if name not in self._needed]
+        backups: list[str] = []
+        for name in sorted(moving.intersection(held).difference(self._needed, kept)):
+            if not self._costs.must_free(command.layout, self._transport.me, [*kept, *backups, name], self._memory):
+                backups.append(name)
+        return backups
+
     def _worth_overwriting(self) -> list[str]:
         """Layer states whose values may be of no use, but which need not be built again, as after a restore."""
         built = self._replica.model.layer_states
-        # A snapshot lacks what no update by the job's own optimizer has changed, but a later one may have changed it.
-        if self._is_tight or not self._agreed.digests or any(one.has_own_optimizer for one in built.values()):
+        if self._is_tight or not self._agreed.digests or not self._replica.may_be_overwritten():
             return []
         return [name for name in self._needed if name in built]
 

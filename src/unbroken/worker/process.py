@@ -51,7 +51,7 @@ from unbroken.worker.coordinator_connection import CoordinatorConnection
 from unbroken.worker.courier import Courier
 from unbroken.worker.emergency import EmergencyWriter
 from unbroken.worker.loading import CheckpointReader
-from unbroken.worker.protocol import Apply, Load, Task, WorkerProtocol
+from unbroken.worker.protocol import Apply, Load, Task, Undo, WorkerProtocol
 from unbroken.worker.quick_calls import QuickCalls
 from unbroken.worker.replica import Numerics, Replica
 from unbroken.worker.spot_checks import SpotChecks
@@ -164,6 +164,8 @@ class _TrainingThread:
         """Runs before each call into the user's code with the call's name, and after it with an empty name."""
         self._transport, self._watchdog, self._timer = transport, watchdog, timer
         self._generation, self._is_announcing = 0, False
+        self._may_be_abandoned = True
+        """False for a task that may be putting the earlier state back, of which there is no other copy."""
 
     def add(self, tasks: list[Task]) -> None:
         for task in tasks:
@@ -176,7 +178,7 @@ class _TrainingThread:
                 task = self.tasks.get(timeout=min(trainer.settings.deadline / _IDLE_WAKE_UPS, 1.0))
             except queue.Empty:
                 continue
-            self._generation = task.seq.generation
+            self._generation, self._may_be_abandoned = task.seq.generation, not isinstance(task, Apply | Undo)
             self._enter("")
             self._watchdog.step = trainer.replica.state_hashes.step
             if isinstance(task, Apply):
@@ -217,7 +219,8 @@ class _TrainingThread:
             self._transport.yield_to_heartbeat()
             # A new command interrupts the building of layers, but not a pass, which still counts in a repair.
             if call.startswith(BUILDING):
-                self._transport.check(self._generation)
+                if self._may_be_abandoned:
+                    self._transport.check(self._generation)
                 self.quick_calls.forget_all()  # The new layer's calls will be first calls.
         self._watchdog.write(self._generation, call, self._timer.announce(call))
         self._is_announcing = False

@@ -209,7 +209,9 @@ class WorkerProtocol:
         """Records a task's outcome. After a command's last task, the answer to that command is ready."""
         if self.emergency and not self.emergency.is_committed and outcome.state_hashes != self._state_hashes:
             self.emergency = None
-        if isinstance(task, Undo) and outcome.state_hashes.step < task.step:
+        held = outcome.state_hashes
+        has_undone_its_update = isinstance(task, Apply) and held.digests and held.step < task.decision.result.step
+        if has_undone_its_update or (isinstance(task, Undo) and held.step < task.step):
             self._unconfirmed = None  # No step is decided before the replicas agree on the one before.
         self._state_hashes = outcome.state_hashes
         if not outcome.state_hashes.digests:

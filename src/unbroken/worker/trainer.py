@@ -16,6 +16,7 @@ from unbroken.comm import messages as m
 from unbroken.comm.backend import Backend, ZeroMQBackend
 from unbroken.comm.distributed.group import GroupFailed
 from unbroken.comm.frames import Malformed
+from unbroken.comm.optional_work import OUT_OF_FILES
 from unbroken.comm.settings import Settings
 from unbroken.comm.system import REAL_SYSTEM, System
 from unbroken.comm.transport import Abandoned, Transport
@@ -24,7 +25,7 @@ from unbroken.errors import CallRaised, Damaged, UnbrokenError
 from unbroken.numerics.step_result import StepStats
 from unbroken.worker.attempt import for_vote
 from unbroken.worker.catch_up import StateTransfer, advance_learner, become_learner
-from unbroken.worker.earlier_state import LONG_UPDATE, EarlierState, Share, needs_whole_copies, share_of
+from unbroken.worker.earlier_state import EarlierState
 from unbroken.worker.loading import CheckpointReader, LayoutLoader
 from unbroken.worker.pipeline import StageRuntime
 from unbroken.worker.protocol import (
@@ -48,6 +49,9 @@ from unbroken.worker.state_access import TaskSpoilt
 from unbroken.worker.trace import Trace
 from unbroken.worker.train_step import train_step
 from unbroken.worker.updates import UpdateLog
+
+_RETRY_SECONDS = 0.2
+"""The pause after a task that lacked a file, or the run would try again in a tight loop."""
 
 
 class LoadGivenUp(BaseException):
@@ -81,12 +85,6 @@ class Trainer:
         """For traces. It outlives `stage`, since a decision can arrive after the worker has stopped."""
         self._learner_generation = -1
         """The last generation in which spare memory went to learners, and so was not free for a checkpoint."""
-        self._update_seconds = 0.0
-        """Of the last update."""
-        self.share = Share()
-        """What this worker copies of its state before each update."""
-        self._copies_all = False
-        """Whether the last decision in this layout asked for whole copies, as the next probably will."""
         self._expedited: deque[SendSnapshots] = deque()
 
     def expedite(self, tasks: Iterable[Task]) -> None:
@@ -116,6 +114,16 @@ class Trainer:
             problem = m.Problem("group", str(error), generation)
         except (Malformed, StoreError) as error:
             problem = m.Problem("store" if isinstance(error, StoreError) else "broken", str(error), generation)
+        except OSError as error:
+            if error.errno not in OUT_OF_FILES or isinstance(task, Apply | Undo):
+                raise
+            replica.attempt = self._prepared = None
+            if isinstance(task, CatchUp):  # It may have been in an update.
+                self._drop_state()
+            problem = m.Problem(
+                "broken", f"it cannot open a file ({error.strerror}); check its `ulimit -n`", generation
+            )
+            self.system.sleep(_RETRY_SECONDS)
         except UnbrokenError as error:
             replica.attempt = self._prepared = None
             if isinstance(task, Apply | CatchUp) and not replica.state_hashes.digests:  # An update failed halfway.
@@ -177,7 +185,7 @@ class Trainer:
         if task.quotas:
             stage.set_quotas(task.quotas)
             self.transport.watch(task.seq.generation, stage.peers())
-        if not self._copies_all and self.earlier_state.begin(replica, self.share.names, stage.spare_memory):
+        if self.earlier_state.begin(replica, stage.spare_memory):
             stage.when_idle = self.earlier_state.advance
         step = train_step(task, stage, replica, self.data, self.spot_checks, self.writer, self.trace)
         try:
@@ -185,9 +193,7 @@ class Trainer:
         finally:
             self.spot_checks.withdraw_early_samples()
         self._prepared = step
-        is_slow = self._update_seconds > LONG_UPDATE * self.settings.stop_timeout
-        holders = stage.layout.replica_groups[stage.index]
-        return replace(vote, needs_earlier=is_slow or needs_whole_copies(replica, holders))
+        return vote
 
     def _apply(self, decision: m.Decision) -> None:
         """Runs the rest of `train_step`, unless the state was dropped after the vote."""
@@ -196,22 +202,24 @@ class Trainer:
             return
         with self.trace("save") if self.writer.reads_the_state else nullcontext():
             self.writer.stop_copying()
-        with self._with_earlier_state(decision.keeps_earlier):
-            began = self.system.monotonic()
-            with suppress(StopIteration):
+        before = self.replica.state_hashes
+        try:
+            with self._with_earlier_state(), suppress(StopIteration):
                 step.send(decision)
-            self._update_seconds = self.system.monotonic() - began
+        except UnbrokenError:
+            if not self.replica.state_hashes.digests:
+                self._undo_failed_update(before)
+            raise
         number, intervals = decision.result.step, self.trace.take()
         if number in self.settings.trace:
             self.writer.record_trace(StepTrace(number, self.transport.me, self._stage_index, intervals))
 
     @contextmanager
-    def _with_earlier_state(self, is_whole: bool) -> Iterator[None]:
+    def _with_earlier_state(self) -> Iterator[None]:
         """Copies the state. The update's log and its spot check get only the spare memory that the copy leaves."""
-        stage, spare, self._copies_all = self.stage, self.stage.spare_memory if self.stage else 0, is_whole
+        stage, spare = self.stage, self.stage.spare_memory if self.stage else 0
         with self.trace("update", "copy"):
-            share = None if is_whole else self.share.names
-            self.earlier_state.renew(self.replica, spare - self.replica.update_log.size, share)
+            self.earlier_state.renew(self.replica, spare - self.replica.update_log.size)
         if stage:
             stage.spare_memory = spare - self.earlier_state.memory
         try:
@@ -222,12 +230,22 @@ class Trainer:
 
     def _undo(self) -> None:
         """The last update does not count, since no replica is left to confirm it."""
-        if not self.earlier_state.precedes(self.replica.state_hashes):
-            return
+        if self.earlier_state.precedes(self.replica.state_hashes):
+            self._go_back()
+
+    def _undo_failed_update(self, before: m.StateHashes) -> None:
+        """So that the step before can be saved, or tried again without a restore. The caller reports the error."""
+        if self.earlier_state.copy and self.earlier_state.copy.state == before:
+            try:
+                self._go_back(rebuilds=True)  # The job's code has stopped anywhere, perhaps for what it did to them.
+            except (Corrupt, UnbrokenError):
+                self._drop_state()
+
+    def _go_back(self, rebuilds: bool = False) -> None:
         self._forget_the_last_update()
         self.replica.fit_buckets(0)
         try:
-            self.earlier_state.load_into(self.replica)
+            self.earlier_state.load_into(self.replica, rebuilds)
         except Unreadable:
             self.replica.clear()
         finally:
@@ -315,6 +333,7 @@ class Trainer:
         held = self.replica.state_hashes
         if held.step == forecast.step and held.digests:  # Otherwise the update has failed.
             self.replica.attempt, command = None, replace(forecast, digests=held.digests)
+            self.spot_checks.checks_all = forecast.checks_all
             self._take_place(command, LayoutLoader(command, self.replica, self.transport, self.settings.memory))
 
     def _take_place(self, command: m.Assign, loader: LayoutLoader) -> None:
@@ -327,8 +346,6 @@ class Trainer:
             backend = ZeroMQBackend(transport) if command.force_zeromq else self.backend
             self.stage = self.runtime(command, replica, transport, backend, self.settings, self.trace)
             self._stage_index, self.stage.between_passes = self.stage.index, self._send_snapshots
-            self.share = share_of(transport.me, self.stage.gradient_groups, replica.profile)
-            self._copies_all = False
             transport.connect(generation, command.addresses, loader.peers | self.stage.peers())
             backend.open(generation, replica.model.device.torch_device)
             if self.settings.gpus:

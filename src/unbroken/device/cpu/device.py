@@ -97,7 +97,10 @@ class CpuDevice(Device):
 
     def available_memory(self) -> int:
         """Bytes that this host, or its container, can still give without swapping."""
-        available = int(psutil.virtual_memory().available)
+        try:
+            available = int(psutil.virtual_memory().available)
+        except OSError:  # The process can open no file. Only work that it can do without asks.
+            return 0
         with suppress(OSError, ValueError, KeyError):  # There is no cgroup, or its limit is "max".
             group = Path("/sys/fs/cgroup")
             limit, used = (int((group / name).read_text()) for name in ("memory.max", "memory.current"))
