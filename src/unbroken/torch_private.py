@@ -130,6 +130,13 @@ def forward_hooks(module: nn.Module) -> list[Callable[..., Any]]:
     return [*module._forward_pre_hooks.values(), *module._forward_hooks.values()]
 
 
+def state_dict_hooks(module: nn.Module) -> list[Callable[..., Any]]:
+    """Those that run before and after its `state_dict` and its `load_state_dict`."""
+    saving = module._state_dict_pre_hooks, module._state_dict_hooks
+    loading = module._load_state_dict_pre_hooks, module._load_state_dict_post_hooks
+    return [hook for hooks in (*saving, *loading) for hook in hooks.values()]
+
+
 def is_persistent(module: nn.Module, buffer: str) -> bool:
     """Whether the module's `state_dict` includes this buffer."""
     return buffer not in module._non_persistent_buffers_set

@@ -56,10 +56,13 @@ class PlainLoop:
         return {"model": model, "optimizer": optimizer}
 
     def load(self, folder: Path) -> None:
+        """As docs/steering.md says."""
         state = self.state() | {"train_state": {"step": 0}}
         dcp.load(state, checkpoint_id=folder)
+        self.step = state["train_state"]["step"]
+        for _ in range(self.step):
+            self.scheduler.step()
         set_state_dict(self.model, self.optimizer, model_state_dict=state["model"], optim_state_dict=state["optimizer"])
-        self.step = self.scheduler.last_epoch = state["train_state"]["step"]
 
 
 def saved_at(step: int, folder: Path, **arguments: Any) -> PlainLoop:

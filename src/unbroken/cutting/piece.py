@@ -32,7 +32,7 @@ from unbroken.errors import Refused
 from unbroken.numerics.execution import CompiledCall
 from unbroken.numerics.extra_state import has_extra_state
 from unbroken.numerics.outputs import checked_outputs
-from unbroken.numerics.own_names import AROUND, OWN_NAMES, OwnNames, first_uses, positions
+from unbroken.numerics.own_names import AROUND, OWN_NAMES, OwnNames, exported_names, first_uses, positions
 from unbroken.numerics.state import read_json, write_json
 from unbroken.step_number import times_asked
 from unbroken.torch_private import TensorWithoutValues, forward_hooks, is_persistent, without_modes
@@ -62,15 +62,6 @@ def attributes_of(anatomy: Anatomy, outline: Outline, index: int) -> dict[str, s
             name = f"own_{name}"
         names[name] = path
     return names
-
-
-def _uses(model: nn.Module) -> dict[str, list[str]]:
-    """For `OwnNames.exported`."""
-    named = (*model.named_parameters(remove_duplicate=False), *model.named_buffers(remove_duplicate=False))
-    by_tensor: dict[Tensor, list[str]] = {}
-    for path, tensor in named:
-        by_tensor.setdefault(tensor, []).append(path)
-    return {path: by_tensor[tensor] for path, tensor in named}
 
 
 def _are_same(one: Sequence[Any], other: Sequence[Any]) -> bool:
@@ -157,7 +148,7 @@ class Piece(nn.Module):
         self._nearby = outer | {f"own.{path}": module for path, module in self.named_modules() if path}
         self._may_skip_replay = self._may_skip_replay and not may_prepare((outer | plain).values(), own - {self})
         paths |= self._hold_extra_state(outer, plain)
-        setattr(self, OWN_NAMES, OwnNames(paths, first_uses(model), positions(model), _uses(model)))
+        setattr(self, OWN_NAMES, OwnNames(paths, first_uses(model), positions(model), exported_names(model)))
         self.train()
         self._mark_foreign(outline.layers[index].tensors)
 

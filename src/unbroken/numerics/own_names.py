@@ -5,17 +5,25 @@ is written for the uncut model, so `optimizer`, `after_update` and messages get 
 `model.embed_tokens.weight`. Whatever cuts a model says so by giving each piece an `OwnNames`.
 """
 
+import re
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, NamedTuple, TypeVar
 
-from torch import nn
+from torch import Tensor, nn
+
+from unbroken.torch_private import is_persistent
 
 T = TypeVar("T")
 OWN_NAMES = "_own_names"
 """The attribute in which a module keeps its `OwnNames`. The job's builder may wrap that module in others."""
 AROUND = "_around"
 """The attribute in which a piece keeps, by path, the modules whose code it runs although they are not its children."""
+_CHECKPOINTED = "_checkpoint_wrapped_module."
+"""`state_dict` leaves this out of a name."""
+_WRAPPERS = re.compile(r"\b(_checkpoint_wrapped_module|_orig_mod)\.")
+"""`get_state_dict` leaves these out."""
 
 
 class OwnName(NamedTuple):
@@ -33,7 +41,7 @@ class OwnNames:
     positions: Mapping[str, int]
     """By path, each parameter's place in the uncut model's `named_parameters`."""
     exported: Mapping[str, Sequence[str]] | None = None
-    """If a plain export has the uncut model's names too: all paths of each of its tensors, by any one of them."""
+    """If a plain export has the uncut model's names too: by each path of a tensor, its keys in `state_dict`."""
 
     def path_of(self, name: str) -> str:
         """The path in the uncut model of what has this `name` in the module."""
@@ -46,6 +54,30 @@ def first_uses(model: nn.Module) -> dict[str, str]:
     first = {parameter: name for name, parameter in model.named_parameters()}
     uses = model.named_parameters(remove_duplicate=False)
     return {name: first[parameter] for name, parameter in uses if name != first[parameter]}
+
+
+def without_wrappers(name: str) -> str:
+    return _WRAPPERS.sub("", name)
+
+
+def saved_tensors(model: nn.Module) -> dict[str, Tensor]:
+    """The parameters and the persistent buffers, by their keys in `state_dict`. None of the model's code runs."""
+    found: dict[str, Tensor] = {}
+    for path, module in model.named_modules(remove_duplicate=False):
+        buffers = module.named_buffers(recurse=False, remove_duplicate=False)
+        own = [*module.named_parameters(recurse=False, remove_duplicate=False)]
+        for name, tensor in (*own, *(item for item in buffers if is_persistent(module, item[0]))):
+            found[f"{path}.{name}".removeprefix(".").replace(_CHECKPOINTED, "")] = tensor
+    return found
+
+
+def exported_names(model: nn.Module) -> dict[str, list[str]]:
+    """`OwnNames.exported` of an uncut model."""
+    keys = defaultdict[int, list[str]](list)
+    for key, tensor in saved_tensors(model).items():
+        keys[id(tensor)].append(key)
+    named = (*model.named_parameters(remove_duplicate=False), *model.named_buffers(remove_duplicate=False))
+    return {form: keys[id(tensor)] for path, tensor in named for form in (path, without_wrappers(path))}
 
 
 def positions(model: nn.Module, prefix: str = "") -> dict[str, int]:

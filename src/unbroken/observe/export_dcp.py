@@ -20,8 +20,8 @@ from unbroken.checkpoint.store import Store
 from unbroken.errors import Refused
 from unbroken.numerics.job_file import JobFile
 from unbroken.numerics.model import Model
-from unbroken.numerics.own_names import in_model_order
-from unbroken.numerics.plain_state import optimized, plain_keys, without_wrappers
+from unbroken.numerics.own_names import in_model_order, without_wrappers
+from unbroken.numerics.plain_state import Optimized, entries_of, first_state, optimized
 from unbroken.numerics.planned_optimizer import plan_of, stand_in
 from unbroken.numerics.update.building import build
 from unbroken.observe.evaluate import difference_from_run
@@ -60,9 +60,8 @@ def _pieces(model: Model, store: Store, step: int) -> Iterator[dict[str, Any]]:
         load_checkpoint(model, store, step)
         for layer_state in model.layer_states.values():
             layer_state.schedule_for(step + 1)
-        module, names = model.layers[layer], plain_keys(model.layers[layer], layer)
-        entries = module.state_dict().items()
-        weights = {name: value for key, value in entries for name in names[key] if name not in written}
+        entries = entries_of(model, layer, _WITHOUT_DCP)
+        weights = {name: entry.value for entry in entries for name in entry.names if name not in written}
         written.update(weights)
         trained = [one for one in optimized(model, _WITHOUT_DCP) if one.name not in settings]
         settings |= {one.name: _settings_of(one.group) for one in trained}
@@ -70,11 +69,20 @@ def _pieces(model: Model, store: Store, step: int) -> Iterator[dict[str, Any]]:
             for name, parameter in update.own.items():
                 stand_ins[name] = like = nn.Parameter(torch.empty_like(parameter, device="meta"))
                 vars(like).update(update.marks_of(parameter))
-        state = {one.name: one.optimizer.state.get(one.parameter, {}) for one in trained}
+        state = {one.name: _state_of(one) for one in trained}
         yield {"model": weights, "optimizer": {"state": state}}
     named = {model.own_name(name): stand_ins[name] for name in in_model_order(stand_ins, model.position)}
     named = {spec.own_name: stand_in(spec) for spec in plan_of(model.job).whole_model} or named
     yield {"optimizer": {"param_groups": list(_groups(model, named, settings))}, "train_state": {"step": step}}
+
+
+def _state_of(one: Optimized) -> dict[str, Any]:
+    """`dcp.load` asks for every weight's state, so one that has had no gradient gets what its first update would make.
+
+    Only SGD with dampening has no such state: it begins with its first gradient, and damps all later ones.
+    """
+    state = one.optimizer.state.get(one.parameter)
+    return state or ({} if one.group.get("dampening") else first_state(one))
 
 
 def _groups(model: Model, stand_ins: dict[str, nn.Parameter], settings: dict[str, _Settings]) -> Iterator[_Settings]:

@@ -6,76 +6,133 @@ write are trained, so they are taken like parameters.
 """
 
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from fnmatch import fnmatchcase
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
+from unbroken.agent.init_from import recipe
 from unbroken.agent.init_from.parent import Parent, refusal
-from unbroken.checkpoint.manifest import Manifest
 from unbroken.comm.settings import InitFrom
 from unbroken.device.host import hash_like
 from unbroken.numerics import extra_state
 from unbroken.numerics.digests import combine
 from unbroken.numerics.model import Model
+from unbroken.numerics.plain_state import Names, plain_names_in
 from unbroken.numerics.state import EXTRA, State
+from unbroken.preflight.profiling.signatures import type_of
 
 T = TypeVar("T")
 _MOST_LISTED = 8
 
 
 def built_buffers(parent: Parent, model: Model) -> dict[str, State]:
-    """By name, the buffers that replace the saved ones."""
-    names, differing = list[str](), dict[str, State]()
-    for layer, hashes in _layers_with_buffers(parent.manifest).items():
-        model.keep(())
-        model.build(layer, at_start=True)
-        saved, layer_state = _by_buffer(hashes), model.layer_states[str(layer)]
-        for name, built in _by_buffer(layer_state.weights()).items():
-            if name in layer_state.parameters or name not in saved:  # Format 1 saved no extra state.
-                continue
-            if layer_state.after_step and name in layer_state.after_step.buffers:
-                continue
-            names.append(name)
+    """By their names in checkpoints, the buffers that replace the saved ones. One that the job lacks is empty."""
+    names, differing, misfits = list[Names](), list[Names](), dict[Names, str]()
+    wanted = dict[str, State]()
+    for layer, hashes in _layers_with_buffers(parent).items():
+        for buffer in _compared(parent, model, layer, _by_buffer(hashes)):
+            names.append(buffer.names)
+            if buffer.misfit:
+                misfits[buffer.names] = buffer.misfit
+            elif buffer.differs:
+                differing.append(buffer.names)
+            if (buffer.misfit or buffer.differs) and _choice(parent.flag, buffer.names) == "built":
+                wanted[buffer.stored] = {key: one.cpu() for key, one in buffer.built.items()}
+    chosen_as_built(parent.flag, names, differing, misfits)
+    return wanted
+
+
+class _Compared(NamedTuple):
+    stored: str
+    names: Names
+    built: State
+    differs: bool
+    misfit: str
+    """Why the job cannot take the saved value, if it cannot."""
+
+
+def _compared(parent: Parent, model: Model, layer: int, saved: dict[str, dict[str, str]]) -> Iterator[_Compared]:
+    """Each buffer that the job or the checkpoint has in this layer. `saved` has the hashes of their tensors."""
+    model.keep(())
+    model.build(layer, at_start=True)
+    layer_state, names_of = model.layer_states[str(layer)], plain_names_in(model.layers[layer], layer)
+    built, buffers = _by_buffer(layer_state.weights()), layer_state.buffers()
+    trained = layer_state.after_step.buffers if layer_state.after_step else ()
+    is_of_format_1 = (parent.run.job.first_format or parent.run.job.format) == 1  # That saved no extra state.
+    for name in built | saved:
+        is_extra = name.endswith(extra_state.KEY)
+        if not (name in buffers or is_extra) or (is_of_format_1 and name not in saved):
+            continue
+        names, tensors = names_of(name.partition(".")[2]), built.get(name, {})
+        misfit, differs = "", False
+        if name not in saved:
+            misfit = f"it lacks {names[0]}"
+        elif name not in built:
+            misfit = f"the job's model lacks {names[0]}"
+        elif not is_extra and (was := recipe.type_in(parent.run.job, name)) != (now := type_of(buffers[name])):
+            misfit = f"{names[0]} is {was} there and {now} here"
+        elif name not in trained:
             example = next(iter(saved[name].values()))  # It shows the hash function of the parent's device.
-            if {key: hash_like(tensor, example) for key, tensor in built.items()} != saved[name]:
-                is_wanted = _choice(parent.flag, name) == "built"
-                differing[name] = {key: tensor.cpu() for key, tensor in built.items() if is_wanted}
-    return {name: differing[name] for name in chosen_as_built(parent.flag, names, list(differing))}
+            differs = {key: hash_like(tensor, example) for key, tensor in tensors.items()} != saved[name]
+        yield _Compared(name, names, tensors, differs, misfit)
 
 
-def chosen_as_built(flag: InitFrom, names: list[str], differing: list[str]) -> set[str]:
-    """`names` has all the buffers. Refuses one of the `differing` for which `--buffers` has no choice."""
+def chosen_as_built(
+    flag: InitFrom, names: list[Names], differing: list[Names], misfits: dict[Names, str]
+) -> set[Names]:
+    """`names` has all the buffers. The `differing` ones need a choice, and the `misfits` can only be built."""
     for pattern, _ in flag.buffers:
-        if pattern and not any(fnmatchcase(name, pattern) for name in names):
-            raise refusal(flag, f"--buffers names {pattern}, but the buffers are {listed(names) or 'none'}.")
-    if undecided := [name for name in differing if _choice(flag, name) is None]:
+        if pattern and not any(_matches(one, pattern) for one in names):
+            raise refusal(flag, f"--buffers names {pattern}, but the buffers are {_listed_once(names) or 'none'}.")
+    if unusable := [buffer for buffer in misfits if _choice(flag, buffer) != "built"]:
         raise refusal(
             flag,
-            f"this job builds other values than the checkpoint has for the buffers {listed(undecided)}. Add "
-            "`--buffers built` to train with this job's, or `--buffers saved` to keep the checkpoint's. To choose for "
-            f"each, use patterns, as in `--buffers '*.{undecided[0].rpartition('.')[2]}=built,saved'`.",
+            f"that checkpoint is of another model: {listed([misfits[buffer] for buffer in unusable])}. To train with "
+            f"what this job builds there, add `--buffers built`, or `--buffers '{_pattern_for(unusable[0])}=built'`.",
         )
-    return {name for name in differing if _choice(flag, name) == "built"}
+    if undecided := [buffer for buffer in differing if _choice(flag, buffer) is None]:
+        raise refusal(
+            flag,
+            f"this job builds other values than the checkpoint has for the buffers {_listed_once(undecided)}. Add "
+            "`--buffers built` to train with this job's, or `--buffers saved` to keep the checkpoint's. To choose for "
+            f"each, use patterns, as in `--buffers '{_pattern_for(undecided[0])}=built,saved'`.",
+        )
+    return {buffer for buffer in differing if _choice(flag, buffer) == "built"}
 
 
-def _choice(flag: InitFrom, name: str) -> str | None:
-    return next((choice for pattern, choice in flag.buffers if fnmatchcase(name, pattern or "*")), None)
+def _choice(flag: InitFrom, names: Names) -> str | None:
+    return next((choice for pattern, choice in flag.buffers if _matches(names, pattern or "*")), None)
 
 
-def with_buffers(state: State, buffers: Mapping[str, State]) -> State:
+def _matches(names: Names, pattern: str) -> bool:
+    """`*.mask` also means a `mask` of the model itself."""
+    return any(fnmatchcase(form, pattern) for name in names for form in (name, f".{name}"))
+
+
+def _pattern_for(names: Names) -> str:
+    return f"*.{names[0].rpartition('.')[2]}"
+
+
+def _listed_once(buffers: list[Names]) -> str:
+    """Several layers may hold one buffer."""
+    return listed(list(dict.fromkeys(names[0] for names in buffers)))
+
+
+def with_buffers(layer_state: str, state: State, buffers: Mapping[str, State]) -> State:
     """A saved layer state, with those of the `built_buffers` that belong to it."""
-    saved = _by_buffer(state)
-    return {key: tensor for name in saved for key, tensor in buffers.get(name, saved[name]).items()}
+    own = {name: tensors for name, tensors in buffers.items() if name.partition(".")[0] == layer_state}
+    return {key: tensor for tensors in (_by_buffer(state) | own).values() for key, tensor in tensors.items()}
 
 
-def _layers_with_buffers(manifest: Manifest) -> dict[int, dict[str, str]]:
-    """With the hashes of their tensors. The others need not be built."""
-    layers = defaultdict[int, dict[str, str]](dict)
+def _layers_with_buffers(parent: Parent) -> dict[int, dict[str, str]]:
+    """With the hashes of their tensors. The others need not be built, unless new code may have added extra state."""
+    layers, manifest = defaultdict[int, dict[str, str]](dict), parent.manifest
     for shard in manifest.shards:
         for name in filter(str.isdecimal, shard.tensors):  # A tied weight has no buffers.
             layers[int(name)] |= only_state_dict(shard.tensors[name])
     of_parameters = {layer: manifest.layer_states[str(layer)].weights for layer in layers}
-    return {layer: layers[layer] for layer in sorted(layers) if combine(layers[layer]) != of_parameters[layer]}
+    is_due = {layer: parent.flag.changed_layers or combine(layers[layer]) != of_parameters[layer] for layer in layers}
+    return {layer: layers[layer] for layer in sorted(layers) if is_due[layer]}
 
 
 def only_state_dict(state: Mapping[str, T]) -> dict[str, T]:

@@ -3,11 +3,11 @@
 import random
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import AbstractContextManager, nullcontext, suppress
 from dataclasses import dataclass
-from functools import cached_property, partial
+from functools import cache, cached_property, partial
 from typing import Any
 
 import msgspec
@@ -136,7 +136,7 @@ class _Copy:
 
     def _refuse_another_job(self) -> None:
         parent, steps = self.parent, self.preflight.profile.steps
-        for obstacle in recipe.other_model(parent.run.job, self.preflight.job):
+        for obstacle in recipe.other_model(parent.run.job, self.preflight.job, self._buffers_in()):
             raise refusal(parent.flag, obstacle)
         changed = next(recipe.changed_modules(parent.definitions, self.preflight.definitions), None)
         if changed and not parent.flag.changed_layers:
@@ -150,6 +150,17 @@ class _Copy:
         for obstacle in recipe.other_state(parent.run.job, self.preflight.job):
             raise refusal(parent.flag, f"{obstacle} To take only the weights and begin at step 0, add --weights-only.")
         refuse_if_beyond_the_end(parent.flag, parent.step, steps)
+
+    def _buffers_in(self) -> Callable[[int], Container[str]]:
+        """Gives the names of a layer's buffers. It builds the layer, and is only asked about one that differs."""
+
+        @cache
+        def buffers_in(layer: int) -> set[str]:
+            self.model.keep(())
+            self.model.build(layer, at_start=True)
+            return set(self.model.layer_states[str(layer)].buffers())
+
+        return buffers_in
 
     def _parts(self, built_buffers: list[str]) -> dict[str, list[str]]:
         """Each part's path, with its layer states. Only hosts with the same parent and job get the same paths."""
@@ -175,7 +186,7 @@ class _Copy:
             saved, following = following.result(), next(reads, None)
             if not saved:
                 continue
-            saved = {name: buffers.with_buffers(state, built) for name, state in saved.items()}
+            saved = {name: buffers.with_buffers(name, state, built) for name, state in saved.items()}
             hashes, groups = self._convert(saved)
             for future in earlier:
                 future.result()

@@ -1,14 +1,14 @@
 """Compares a fork's job with its parent's. The model must be the same, and the recipe may differ."""
 
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Container, Iterator, Sequence
 from dataclasses import dataclass
 
 from unbroken.preflight.fingerprint import Definition, JobIdentity
 
 _MODEL = re.compile(r"the number of layers|tied|layer \d+|the weight .*|the list of weights of layer \d+")
 """The keys of `JobIdentity.settings` that describe the model."""
-_FROZEN = " frozen"
+_WEIGHT, _FROZEN = "the weight ", " frozen"
 _GROUP = re.compile(r"(\w+)\((.*?)\)(?:; |$)")
 _SETTING = re.compile(r"(\w+)=(.*?)(?=, \w+=|$)")
 _CHOICES_OF_KERNEL = ("fused", "foreach")
@@ -84,13 +84,26 @@ def has_one_group(job: JobIdentity) -> bool:
     return len({group for text in texts for group in _GROUP.findall(text)}) == 1
 
 
-def other_model(parent: JobIdentity, fork: JobIdentity) -> Iterator[str]:
-    """The reasons why a fork with this job cannot take the parent's weights, the most basic one first."""
+def type_in(job: JobIdentity, weight: str) -> str:
+    """The type and the shape of a parameter or a buffer, as text."""
+    return job.settings.get(_WEIGHT + weight, "missing")
+
+
+def other_model(
+    parent: JobIdentity, fork: JobIdentity, buffers_in: Callable[[int], Container[str]] = lambda _: ()
+) -> Iterator[str]:
+    """The reasons why a fork with this job cannot take the parent's weights, the most basic one first.
+
+    The type and the shape of the `buffers_in` a layer of the fork are left for `--buffers` to decide.
+    """
     if parent.format > fork.format:
         yield "a later version of Unbroken began that run. Upgrade this host."
     for name in filter(_MODEL.fullmatch, parent.settings):
         was, now = (job.settings.get(name, "missing").removesuffix(_FROZEN) for job in (parent, fork))
-        if was != now:
+        if was == now:
+            continue
+        weight = name.removeprefix(_WEIGHT)
+        if weight == name or weight not in buffers_in(int(weight.partition(".")[0])):
             yield f"that checkpoint is of another model: {name} is {was or 'empty'} there and {now or 'empty'} here."
 
 

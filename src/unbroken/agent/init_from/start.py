@@ -124,7 +124,8 @@ def _refuse_another_origin(flag: InitFrom, run: RunRecord) -> None:
     remedy = "Use a new --dir for a new fork, or drop the flag to resume the run."
     if (origin := run.origin) is None:
         raise refusal(flag, f"--dir already holds a run that is not a fork. {remedy}")
-    if flag.step not in (None, origin.step) or _parent_s_id(flag) not in (None, origin.run):
+    is_its_parent = dcp.is_origin(flag, origin) or _parent_s_id(flag) in (None, origin.run)
+    if flag.step not in (None, origin.step) or not is_its_parent:
         raise refusal(flag, f"--dir already holds a fork of {origin}. {remedy}")
     if (flag.skip_examples, flag.weights_only) != (origin.skipped, origin.weights_only):
         began = f"--skip-examples {origin.skipped}, and {'with' if origin.weights_only else 'without'} --weights-only"

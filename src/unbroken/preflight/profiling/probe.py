@@ -12,6 +12,7 @@ from torch import Tensor
 from unbroken.device.host import tensor_digest
 from unbroken.errors import JobFailed
 from unbroken.numerics.accumulator import UnexpectedlySparse
+from unbroken.numerics.conversions import converted_by_loading
 from unbroken.numerics.digests import combine
 from unbroken.numerics.extra_state import KEY
 from unbroken.numerics.layer_state import LayerState
@@ -371,7 +372,9 @@ def _aliases(model: Model, index: int) -> dict[str, str]:
     if (own := vars(layer).get(OWN_NAMES)) and own.exported is not None:
         extra_state = model.layer_states[str(index)].extra_state
         extra = [name for name in extra_state.state() if name.endswith(KEY)] if extra_state else []
-        return _with_own_names(own, {name: saved_as[t] for name, t in named.items()} | {n: n for n in extra}, aliases)
+        stored = {name: saved_as[t] for name, t in named.items()} | {name: name for name in extra}
+        above = {CONVERTED + name: "" for name in converted_by_loading(model, index)}
+        return _with_own_names(own, stored, aliases) | above
     return aliases
 
 

@@ -5,6 +5,7 @@ import re
 from pathlib import Path
 
 from unbroken.agent.init_from.parent import refusal
+from unbroken.checkpoint.origin import Origin
 from unbroken.comm.settings import InitFrom
 from unbroken.numerics.digests import digest
 
@@ -26,6 +27,11 @@ def read_metadata(flag: InitFrom) -> bytes:
 def id_of(metadata: bytes) -> str:
     """It stands for the parent's id. Each save writes a random id into its metadata."""
     return f"dcp-{digest(metadata)[:16]}"
+
+
+def is_origin(flag: InitFrom, origin: Origin) -> bool:
+    """Whether the run began from this very folder, which may since have got another save with another id."""
+    return is_dcp(flag) and Path(flag.directory).resolve() == Path(origin.directory).resolve()
 
 
 def step_of(flag: InitFrom) -> int:

@@ -4,10 +4,14 @@ PyTorch would unpickle the metadata and every entry that is no tensor, and so ru
 """
 
 import io
+import os
 import pickle
 import re
 from collections import defaultdict
-from typing import Any
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Any, cast
 from warnings import catch_warnings
 
 import torch
@@ -46,33 +50,64 @@ class DcpReader:
             depth = next((n for n, key in enumerate(path[:-1], 1) if str(key).endswith(extra_state.KEY)), 0)
             if depth:
                 self._within[".".join(map(str, path[:depth]))][entry] = path[depth:]
+        self._files = sorted({METADATA, *(place.relative_path for place in metadata.storage_data.values())})
+        self._stamps = self._current_stamps()
         self._storage = _KnownMetadata(flag.directory, metadata)
         self.optimizer_state = defaultdict[str, dict[str, str]](dict)
         """By a parameter's name, the entry for each key of its state."""
         for found in filter(None, map(_OPTIMIZER_STATE.fullmatch, self.entries)):
             self.optimizer_state[found["parameter"]][found["key"]] = found[0]
 
+    @contextmanager
+    def one_save(self) -> Iterator[None]:
+        """Wraps reads, whose results count only once it has ended. `dcp.save` writes over a folder's files in place."""
+        try:
+            yield
+        finally:  # A save that is under way also looks like damage, or like another model.
+            if self._current_stamps() != self._stamps or id_of(read_metadata(self._flag)) != self.id:
+                raise refusal(
+                    self._flag,
+                    "that folder was saved to again while it was read, so no run has begun. Give a copy of it, or a "
+                    "folder that nothing writes to, with the step that it holds.",
+                ) from None
+
+    def _current_stamps(self) -> dict[str, tuple[int, ...]]:
+        stamps: dict[str, tuple[int, ...]] = {}
+        for name in self._files:
+            # Opening it makes a network file system ask its server. A read reports a file that is missing.
+            with suppress(OSError), Path(self._flag.directory, name).open("rb") as file:
+                status = os.fstat(file.fileno())
+                stamps[name] = status.st_size, status.st_mtime_ns, status.st_ctime_ns
+        return stamps
+
     def model_entries(self, names: list[str]) -> dict[str, str]:
         """The entry for each name in the saved model. The job's `names` show under which key that was saved."""
         prefix = max(_MODEL_PREFIXES, key=lambda prefix: sum(prefix + name in self.entries for name in names))
         whole = {piece: entry for entry, pieces in self._within.items() for piece in pieces}
+        own = {prefix + name for name in names}
         return {
             entry.removeprefix(prefix): entry
             for entry in (whole.get(entry, entry) for entry in self.entries)
-            if entry.startswith(prefix) and not _BESIDE_THE_MODEL.match(entry)
+            if entry.startswith(prefix) and (entry in own or not _BESIDE_THE_MODEL.match(entry))
         }
 
     def shape(self, entry: str) -> list[int] | None:
         """None if the entry is no tensor."""
-        stored = self.entries[entry]
+        stored = self.entries.get(entry)
         return list(stored.size) if isinstance(stored, dcp.TensorStorageMetadata) else None
+
+    def dtype(self, entry: str) -> torch.dtype | None:
+        return None if self.shape(entry) is None else cast(torch.dtype, self.entries[entry].properties.dtype)
+
+    def read_one(self, entry: str) -> Any:
+        return self.read({entry: entry})[entry]
 
     def read(self, entries: dict[str, str]) -> dict[str, Any]:
         """The values of these entries, under the same keys. Tensors are whole, on the CPU, and of their saved type."""
         values: dict[str, Any] = {}
         for entry in (piece for whole in entries.values() for piece in self._within.get(whole, [whole])):
             shape = self.shape(entry)
-            values[entry] = None if shape is None else torch.empty(shape, dtype=self.entries[entry].properties.dtype)
+            values[entry] = None if shape is None else torch.empty(shape, dtype=self.dtype(entry))
         planner = _PlainValues()
         try:
             with catch_warnings(action="ignore"):  # PyTorch warns that there is only one process.
