@@ -86,6 +86,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [no-guesses.md](no-guesses.md) | A lost ledger, a changed buffer and an unknown source are left to the user, and a grown source goes on. |
 | [forks.md](forks.md) | A new run begins from another's checkpoint, with a changed recipe. |
 | [distributed-checkpoints.md](distributed-checkpoints.md) | A run begins from a torch.distributed.checkpoint, and exports one, a layer at a time. |
+| [one-table.md](one-table.md) | Imports, exports and forks match every entry of the model's `state_dict`, both ways. |
 | [another-future.md](another-future.md) | A resume may replace the schedule, a mixture's weights and the evaluation, if no trained step changes. |
 | [edited-resumes.md](edited-resumes.md) | Refusing a resume whose data or code has changed where the preflight does not look. |
 | [store-trouble.md](store-trouble.md) | Two bugs: checkpoints stopped when two hosts lost the store, and a full store was reported late. |

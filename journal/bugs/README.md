@@ -168,6 +168,10 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 | [A builder that reuses a NumPy array can get other initial weights](reused-array-gives-other-weights.md) | fixed |
 | [A count can act in a way that the reading of the code misses](count-acts-unseen-by-the-reading.md) | fixed |
 | [`evaluate` takes an older checkpoint if the ledger has lost its end](evaluate-ignores-a-lost-ledger-entry.md) | fixed |
+| [The manual's way back to a plain loop gave it other rates](last-epoch-gives-other-rates.md) | fixed |
+| [A recipe by position gave its rates to other weights](optimizer-gets-the-order-of-the-layers.md) | fixed |
+| [An import or a fork dropped a buffer, rounded weights or passed over a hook](entries-were-matched-one-way.md) | fixed |
+| [An import mixed two saves of one folder](import-mixes-two-saves.md) | fixed |
 | [A source repeats examples if one fork transforms it and the next does not](removed-transform-repeats-examples.md) | fixed |
 | [An edited metric could take a term out of the loss](metric-changes-the-terms.md) | fixed |
 | [A contrastive or random mean beside a count was accepted](mean-of-unsteady-terms-is-accepted.md) | fixed |

@@ -5,6 +5,7 @@ from typing import Any
 
 import torch
 from torch import nn
+from torch.optim import lr_scheduler
 
 from unbroken import Job
 
@@ -51,6 +52,11 @@ def make_optimizer(kind: str, named: list[tuple[str, nn.Parameter]]) -> Any:
     return torch.optim.AdamW(groups, lr=0.01, fused=True)
 
 
+def make_scheduler(optimizer: torch.optim.Optimizer) -> lr_scheduler.LRScheduler:
+    warm_up, decay = lr_scheduler.LinearLR(optimizer, 0.5, total_iters=2), lr_scheduler.CosineAnnealingLR(optimizer, 60)
+    return lr_scheduler.SequentialLR(optimizer, [warm_up, decay], [2])
+
+
 def job(
     steps: int = 12, width: int = 16, blocks: int = 3, kind: str = "adamw", tied: bool = True, scale: float = 0.5
 ) -> Job:
@@ -61,7 +67,7 @@ def job(
         dataset=[(row[:-1], row[1:]) for row in tokens],
         loss=loss,
         optimizer=partial(make_optimizer, kind),
-        lr_scheduler=lambda optimizer: torch.optim.lr_scheduler.LambdaLR(optimizer, lambda step: 0.9**step),
+        lr_scheduler=make_scheduler,
         tied=[[(0, "tokens.weight"), (blocks + 1, "weight")]] if tied else [],
         global_batch=BATCH,
         micro_batch=2,
