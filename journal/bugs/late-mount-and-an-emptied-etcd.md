@@ -16,7 +16,10 @@ Each `join` also notes the last entry of the ledger on its own disk. If etcd has
 That at first also refused a user who had deleted both the directory and etcd's data, to begin again. So a host that ends in an orderly way notes the mounts that `--dir` lay on.
 If etcd has no entry and the run is gone from those same mounts, no mount is late, and the note is ignored.
 
-**What remains.** A first host that has no note, and whose mount is made by something else, such as a start-up script. It sees just what the first host of a new cluster sees, or of one that was given a backup, and both must train.
+A mount that a script makes is in no file. So a host whose etcd is on another machine also waits if `--dir` would begin in an empty folder of its root file system, outside the folders for temporary files. Any file in that folder is the way on.
+A flag would have stayed on every host's line, and switched the check off for good. The wider rule, that no `join` begins a run on the root file system without a flag, refuses every cluster on one machine, which the manual has and our own tests are.
+
+**What remains.** A first host that has no note, whose mount is made by a script, and that runs a member of etcd or has other files in the mount point. It sees just what the first host of a new cluster sees, or of one that was given a backup, and both must train.
 [Its run gives way](late-mount-begins-a-second-run.md) as soon as a host with the real one starts. It does not if it has ended by
 then, or if a second `join` has shared its directory, and a host that resumed an old copy gives way only if it has not yet saved as far as the real run.
 Make the service wait for the mount, as with systemd's `RequiresMountsFor`.
@@ -31,6 +34,6 @@ In general, take such a sound host, and one whose script will mount something ov
 
 **Test.** `tests/agent/test_whose_store.py::test_the_first_host_after_a_loss_of_power_waits_for_its_mount`, `tests/agent/test_whose_store.py::test_a_host_knows_an_old_copy_even_if_etcd_was_emptied`,
 `tests/agent/test_whose_store.py::test_a_run_that_has_ended_may_be_deleted_along_with_etcd_s_data`.
-`tests/agent/test_last_entry.py::test_a_new_host_waits_for_its_mount_even_if_etcd_was_emptied`. `tests/agent/test_last_entry.py::test_so_it_does_if_a_script_makes_the_mount` is expected to fail.
+`tests/agent/test_last_entry.py::test_a_new_host_waits_for_its_mount_even_if_etcd_was_emptied`. `test_so_it_does_if_a_script_makes_the_mount`. `tests/agent/test_last_entry.py::test_so_it_does_if_etcd_is_on_its_own_machine` is expected to fail.
 
 **Cost.** To use a backup, or to begin again after the hosts were killed, needs `--forget-run` even after etcd was emptied. A host writes a small file after a checkpoint, at most once a second.

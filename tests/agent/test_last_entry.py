@@ -221,10 +221,26 @@ def test_a_new_host_waits_for_its_mount_even_if_etcd_was_emptied(
         mounts.require_configured_mounts(str(directory))
 
 
+def test_so_it_does_if_a_script_makes_the_mount(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    elsewhere = "192.0.2.1:2379"  # It is only compared with this machine's addresses.
+    (point := tmp_path / "shared").mkdir()
+    monkeypatch.setattr(mounts, "_ROOT", tmp_path)
+    mounts.refuse_a_bare_mount_point(str(point), elsewhere)
+    monkeypatch.setattr(mounts, "_TEMPORARY", ())
+    monkeypatch.setattr(mounts.tempfile, "gettempdir", lambda: "/nowhere")
+    for directory in (point, point / "runs" / "a"):
+        with pytest.raises(StoreError, match="check that the store is mounted"):
+            mounts.refuse_a_bare_mount_point(str(directory), elsewhere)
+    mounts.refuse_a_bare_mount_point(str(point), f"{elsewhere},localhost:2379")
+    (point / ".not-a-mount").touch()
+    mounts.refuse_a_bare_mount_point(str(point / "run"), elsewhere)
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/late-mount-and-an-emptied-etcd.md")
-def test_so_it_does_if_a_script_makes_the_mount(tmp_path: Path, empty_etcd: Etcd) -> None:
+def test_so_it_does_if_etcd_is_on_its_own_machine(tmp_path: Path, empty_etcd: Etcd) -> None:
     with pytest.raises(StoreError):
         mounts.require_configured_mounts(str(tmp_path))
+        mounts.refuse_a_bare_mount_point(str(tmp_path), empty_etcd.endpoints)
         Memory(empty_etcd, TOKEN, str(tmp_path)).check(open_store(str(tmp_path)))
 
 

@@ -6,6 +6,7 @@ from contextlib import suppress
 from itertools import product
 from typing import Any
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -21,6 +22,7 @@ from unbroken.checkpoint.records.run import open_registered
 from unbroken.checkpoint.store import NoRoom, Store, StoreError, open_store
 from unbroken.errors import Damaged, Refused, Superseded, WentBack
 from unbroken.events import Started
+from unbroken.numerics.digests import digest
 
 
 def save(step: int, timeline: int = 0) -> c.Save:
@@ -285,6 +287,36 @@ def test_a_later_version_s_entry_asks_for_an_upgrade() -> None:
     files.put(entry_path(2), entries.seal(entries.Entry(2, head.hash, ({"change": "new"},)))[1])
     with pytest.raises(Refused, match="Upgrade"):
         ledger.read(files)
+
+
+@pytest.mark.parametrize("place", ["entry", "change", "event", "snapshot", "state in the snapshot", "version"])
+def test_a_field_that_this_version_would_erase_asks_for_an_upgrade(place: str) -> None:
+    state = Ledger(files := saved(10)).append(back(1, 10))
+    entry = msgspec.to_builtins(entries.Entry(3, state.head.hash, (back(2, 10),), version=entries.VERSION))
+    snapshot = msgspec.to_builtins(state)
+    records = {"entry": entry, "change": entry["changes"][0], "event": entry["changes"][0]["start"]}
+    records |= {"snapshot": snapshot, "state in the snapshot": snapshot["checkpoints"][0]}
+    if place == "version":
+        entry["version"] += 1
+    else:
+        records[place]["new"] = 1
+    files.put(entry_path(3), entries.seal(entry)[1])
+    files.put(SNAPSHOT, entries.seal(snapshot)[1])
+    with pytest.raises(Refused, match="Upgrade"):
+        ledger.read(files)
+
+
+def test_version_0_4_0_can_decode_no_record_and_its_own_are_read() -> None:
+    """It takes its own fence away, and would ignore any field that it does not know."""
+    files, its_fence = saved(10, 20), b'{"head":null,"previous":null,'
+    for path, data in list(files.data.items()):
+        body, kind = data[data.index(b"{", 1) : -2], LedgerState if path == SNAPSHOT else entries.Entry
+        assert not body.startswith(its_fence)
+        with pytest.raises(msgspec.ValidationError):
+            msgspec.json.decode(body, type=kind)
+    body = its_fence + msgspec.json.encode(entries.Entry(1, "", (save(10),), version=1))[1:]
+    (files := Files()).put(entry_path(1), b'{"hash":"%s","body":%s}\n' % (digest(body).encode(), body))
+    assert Ledger(files).append(save(20)).saved_steps == [10, 20] and not list(entries.problems(files))
 
 
 @pytest.mark.parametrize(

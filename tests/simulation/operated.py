@@ -30,6 +30,7 @@ from unbroken.checkpoint.records.run import Status, read_written_status
 from unbroken.checkpoint.records.status_writer import StatusWriter
 from unbroken.checkpoint.store import StoreError
 from unbroken.comm import messages as m
+from unbroken.comm.shared_flags import PROTOCOL
 from unbroken.coordinator.dispatcher import CHECK_SECONDS
 from unbroken.coordinator.effects import Effect, Emit
 from unbroken.coordinator.orders import Orders
@@ -176,7 +177,9 @@ class OperatedRun(Run):
 
     def __init__(self, seed: int, verbose: bool, scenario: Scenario | None = None) -> None:
         super().__init__(seed, verbose, scenario)
-        Ledger(self.storage.files).append(Launch(LAUNCH, 0.0, "", steps=self.scenario.steps))
+        Ledger(self.storage.files).append(
+            Launch(LAUNCH, 0.0, "", job=f"(protocol {PROTOCOL})", steps=self.scenario.steps)
+        )
 
 
 @dataclass

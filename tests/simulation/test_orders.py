@@ -206,6 +206,7 @@ def test_a_save_waits_for_the_steps_that_the_run_has_lost(seed: int, trouble: Ca
     script.declare(*_KINDS)
     trouble(script, None)
     command = _ended(script, script.order(_save))
+    assert [event.step for event in script.events(events.Restored)] == [0]
     assert command.result >= 15 and "until it has computed step 15 again" in command.notes[-1]
 
 

@@ -26,7 +26,7 @@ from unbroken.agent.joining.last_stop import WasStopped
 from unbroken.agent.joining.launch_search import Glimpse
 from unbroken.agent.joining.launch_watch import LaunchWatch
 from unbroken.agent.joining.launching import Entrance, Membership
-from unbroken.agent.joining.mounts import require_configured_mounts
+from unbroken.agent.joining.mounts import refuse_a_bare_mount_point, require_configured_mounts
 from unbroken.agent.joining.order_keys import leave_order_key
 from unbroken.agent.joining.turns import await_turn
 from unbroken.agent.processes.fork_client import CheckerRole, ForkClient, RelayRole, WorkerRole
@@ -36,6 +36,7 @@ from unbroken.checkpoint import forgotten
 from unbroken.checkpoint.notes import HostNotes
 from unbroken.checkpoint.records import unmarked
 from unbroken.checkpoint.records.run import RunRecord, stored_run
+from unbroken.checkpoint.records.shown_steps import StepNote
 from unbroken.checkpoint.store.probe import require_exclusive_create
 from unbroken.checkpoint.store.timeouts import for_host
 from unbroken.comm import token_certificate
@@ -104,7 +105,9 @@ def run_agent(
 
 def _wait_for_the_store(host: Host, memory: Memory) -> None:
     directory = host.settings.directory
-    host.retry(partial(for_host(host.store).ask, "find", directory, partial(require_configured_mounts, directory)))
+    find = partial(for_host(host.store).ask, "find", directory)
+    host.retry(partial(find, partial(require_configured_mounts, directory)))
+    host.retry(partial(find, partial(refuse_a_bare_mount_point, directory, host.settings.etcd)))
     checks.claim_directory(host.store, directory, host.stack, host.is_local, host.settings.deadline, host.feed.warn)
     if not host.is_local:
         host.retry(partial(_check_what_is_remembered, host, memory))
@@ -236,6 +239,9 @@ def _assemble(
     marker = _marker(host, candidacy, lambda: [*start.coordinators, *client.followed])
     watch = LaunchWatch(host, memory, membership, client, finish)
     REAL_SYSTEM.start("launch-watch", watch.run)
+    note = StepNote(credentials.run, settings.directory, credentials.launch, workers.name, start.event.from_step)
+    host.feed.note_step = note.raise_to
+    host.stack.callback(lambda: note.delete_if_saved(watch.saved_step))
     host.stack.callback(watch.leave)
     parts = workers, checkers, client, host.feed, signals, host.etcd_server, finish, marker, watch
     return Supervisor(candidacy, *parts)

@@ -36,6 +36,7 @@ from unbroken.checkpoint.records.logs import (
 )
 from unbroken.checkpoint.records.results import unbound
 from unbroken.checkpoint.records.run import open_registered, record_job_file, register_run, update_run_record
+from unbroken.checkpoint.records.shown_steps import require_same_past
 from unbroken.checkpoint.records.texts import has_changed_metrics
 from unbroken.checkpoint.shards import read_layer_states, serialise, write_shard
 from unbroken.checkpoint.store import Store, StoreError, open_store
@@ -95,8 +96,9 @@ def reference(
             raise Refused(f"{directory} holds a checkpoint beyond the job's {job.steps} steps. Use another --dir.")
         job = as_forked(job, of_run := for_run(preflight, run, directory))
         state = (ledger := Ledger(store)).read()
+        require_same_past(store, state, directory, preflight.rates, preflight.job.order)
         if revise := resuming.revision(store, state, preflight):
-            check_past_turns(store, empty_model(job), revise.future, revise.step)
+            check_past_turns(store, directory, empty_model(job), revise.future, revise.step)
             state = ledger.append(revise)
         job = as_forked(job, msgspec.structs.replace(of_run, schedule=state.schedule))
         update_run_record(store, preflight, is_first=True)

@@ -71,6 +71,18 @@ class HostNotes:
 
         self._ask(write)
 
+    def open(self, name: str) -> int | None:
+        """The descriptor of a new note, for writes that must be quick. They may be lost in a reboot."""
+
+        def create() -> int | None:
+            folder = Path(_root(), self._topic)
+            with suppress(OSError):
+                folder.mkdir(parents=True, exist_ok=True)
+                return os.open(folder / name, os.O_WRONLY | os.O_CREAT | os.O_NOFOLLOW | os.O_CLOEXEC, 0o600)
+            return None
+
+        return self._ask(create)
+
     def delete(self, name: str) -> None:
         self._ask(lambda: open_store(_root()).delete(f"{self._topic}/{name}"))
 

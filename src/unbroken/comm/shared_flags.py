@@ -13,6 +13,10 @@ class SharedFlags(NamedTuple):
     """The flags and the protocol, as text that any version can compare."""
     steps: int
 
+    @property
+    def has_this_protocol(self) -> bool:
+        return self.job.endswith(f"(protocol {PROTOCOL})")
+
     def refusal_of(self, host: "SharedFlags") -> str:
         """Why a live run with these flags refuses `host`, or ""."""
         if host.job != self.job:

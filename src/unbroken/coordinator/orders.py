@@ -21,19 +21,12 @@ _GATHERING = 2
 
 class Orders:
     def __init__(self, coordinator: Coordinator) -> None:
-        self._coordinator = coordinator
+        self._coordinator, self._log = coordinator, coordinator.log
         self._standing: Mapping[str, Order | None] = {}
         self._owed: dict[str, int] = {}
         """By the orders' names. These steps never fall."""
         self._left: set[str] = set()
         """The hosts that have said that they are exiting, and have no worker left."""
-        self._shown = 0
-        """The highest step that hosts have shown, or an earlier status."""
-
-    @property
-    def reached(self) -> int:
-        """The highest step that this launch has reported, even if it has lost that step since."""
-        return max(self._coordinator.log.reached, self._shown)
 
     @property
     def stop_owes(self) -> int | None:
@@ -44,8 +37,7 @@ class Orders:
     @property
     def have_ended_the_run(self) -> bool:
         """Whether a stop stands and every step is saved. A host that is only frozen obeys that stop when it wakes."""
-        log = self._coordinator.log
-        return self.stop_owes is not None and log.progress == log.saved
+        return self.stop_owes is not None and self._log.progress == self._log.saved
 
     @property
     def drained(self) -> set[str]:
@@ -54,16 +46,16 @@ class Orders:
 
     def added_to(self, status: Status) -> Status:
         answers = {name: self._answer(name, order) for name, order in self._standing.items()}
-        return replace(status, answers=answers, reached=self.reached, stop_owes=self.stop_owes)
+        return replace(status, answers=answers, reached=self._log.reached, stop_owes=self.stop_owes)
 
     def inherit(self, status: Status) -> None:
         """Takes the last status of an earlier coordinator of this launch."""
-        self._shown = max(self._shown, status.reached)
-        for answer in (status.answers or {}).values():
+        self._log.shown = max(self._log.shown, status.reached)
+        for answer in status.answers.values():
             self._left.update(answer.left)
 
     def hear_host(self, heartbeat: HostHeartbeat) -> None:
-        self._shown = max(self._shown, heartbeat.shown)
+        self._log.shown = max(self._log.shown, heartbeat.shown)
         if not heartbeat.has_left or heartbeat.host in self._left:
             return
         for name, order in self._of_kind("drain").items():
@@ -93,11 +85,11 @@ class Orders:
     def _owes(self, name: str, order: Order) -> int:
         """A save owes the steps before it. A stop or a drain also owes those that come until its hosts have left."""
         is_settled = name in self._owed and order.kind != "stop" and self._left.issuperset(order.hosts)
-        return max(order.step, self._owed.get(name, 0), 0 if is_settled else self.reached)
+        return max(order.step, self._owed.get(name, 0), 0 if is_settled else self._log.reached)
 
     def _wants_a_checkpoint(self) -> bool:
         """A run that has gone back first computes the steps again. A paused one saves whatever it holds."""
-        commit, saved = self._coordinator.commit, self._coordinator.log.saved
+        commit, saved = self._coordinator.commit, self._log.saved
         if commit.paused:
             return any(owed > saved for owed in self._owed.values())
         return any(saved < max(self._owed[name], 1) <= commit.state.step + 1 for name in self._of_kind("save"))

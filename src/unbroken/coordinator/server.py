@@ -49,6 +49,7 @@ from unbroken.coordinator.effects import (
     Send,
 )
 from unbroken.coordinator.election import Candidacy, Claim, Elected, Election, Resigned
+from unbroken.coordinator.forecast import Forecast
 from unbroken.coordinator.lease import Lease
 from unbroken.coordinator.orders import Orders
 from unbroken.coordinator.proofs import ProofReader
@@ -184,7 +185,7 @@ class _Server:
         self._candidacy, self._lease, self._agent = candidacy, lease, agent
         last = _ask(None, partial(read_status, store), candidacy.settings.deadline / 10) if candidacy.started else None
         self._coordinator = Coordinator(_config(candidacy, claim.generation, last))
-        self._orders = Orders(self._coordinator)
+        self._orders, self._forecast = Orders(self._coordinator), Forecast()
         self._inbox, self._listener, self._poller = Inbox(), listener, zmq.Poller()
         self._store = BorrowedStore(store, self._send_request, request_seconds(candidacy.settings.deadline))
         self._storage = StorageThread(
@@ -357,6 +358,9 @@ class _Server:
         self._host_is_stopping |= self._coordinator.config.agent in map(m.host_of, self._coordinator.membership.leaving)
         if any(isinstance(effect, Emit) and not isinstance(effect.event, events.Stepped) for effect in effects):
             self._storage.status = self._status()  # A user who sees a pause may ask for the status at once.
+        elif self._forecast.is_running_out(self._coordinator.log.reached):
+            self._storage.status = self._status()
+            self._storage.hurry()
         for effect in effects:
             match effect:
                 case Send():
@@ -422,4 +426,7 @@ class _Server:
         status = describe(self._coordinator, time.time(), table, etcd, stopped)
         hosts = sorted({*self._subscribers.names, *map(m.host_of, self._coordinator.membership.live)})
         status = replace(status, launch=self._candidacy.credentials.launch, hosts=tuple(hosts))
-        return self._orders.added_to(status)
+        commit = self._coordinator.commit
+        is_training = commit.laid_out is not None and commit.paused is None
+        may_reach = self._forecast.renew(time.monotonic(), self._coordinator.log.reached, is_training)
+        return self._orders.added_to(replace(status, may_reach=may_reach))

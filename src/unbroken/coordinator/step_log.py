@@ -54,6 +54,8 @@ class StepLog:
         self.last: Stepped | None = None
         self.saved = 0
         """The step of the newest checkpoint."""
+        self.shown = 0
+        """The highest step that the launch has reported, by the word of its workers, its hosts and its last status."""
         self.keep_every = KeepEvery()
         self.pins: Pins = {}
         """Of the run's data files. It lacks those that only the store has until `found_pins`."""
@@ -74,8 +76,8 @@ class StepLog:
 
     @property
     def reached(self) -> int:
-        """Like `progress`, but also counts what earlier coordinators have reported, as far as the workers know."""
-        return max(self.progress, self._recorded, max(self._unrecorded, default=0))
+        """Like `progress`, but also counts what earlier coordinators have reported, as far as anyone knows."""
+        return max(self.progress, self._recorded, self.shown)
 
     @property
     def held_out(self) -> int:
@@ -127,6 +129,7 @@ class StepLog:
         """Merges in what a worker remembers from earlier coordinators."""
         self.saved = max(self.saved, inventory.history.saved)
         self._unrecorded |= {event.step: event for event in inventory.history.steps if event.step > self._agreed}
+        self.shown = max([self.shown, *(event.step for event in inventory.history.steps)])
         self._bind(inventory.history.steps)
         self.recorded(inventory.history.recorded)  # An idle worker remembers steps that have long been in the store.
         if decision := inventory.decision:

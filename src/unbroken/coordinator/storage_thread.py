@@ -171,6 +171,12 @@ class StorageThread:
             self._clean_up_due.set()
             self._post(partial(self._coordinator.out.warn, "room", _NO_ROOM))
 
+    def hurry(self) -> None:
+        """Writes the history and the status now."""
+        with self._changed:
+            self._urgent = True
+            self._changed.notify()
+
     def flush(self) -> threading.Event:
         """The result is set once all that `close` would write now has been written."""
         with self._changed:

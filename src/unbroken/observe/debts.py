@@ -32,7 +32,7 @@ class Debt:
         self.step = self.order.step
 
     def note(self, status: Status) -> None:
-        self._status, self._answer = status, (status.answers or {}).get(self.name)
+        self._status, self._answer = status, status.answers.get(self.name)
         if self._answer is None:
             return
         if self._answer.is_refused:

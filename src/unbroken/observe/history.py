@@ -106,7 +106,9 @@ def history(directory: str, examples: bool) -> Iterator[Event]:
         if not is_repeated(event, evictions):
             yield event.brief() if isinstance(event, Evicted) else event
     for gap in gaps(first_reports(terms), run.first_step, min(state.newest_step, newest_step(store))):
-        raise Damaged(f"The run's record is damaged: {gap}. If this is a copy of a live run, copy history/ again.")
+        # A newer history/ alone would be ahead of the copy's ledger, and the copy could then no longer resume.
+        advice = "If this is a copy of a live run, it can still resume. For all steps, make a whole new copy."
+        raise Damaged(f"The run's record is damaged: {gap}. {advice}")
 
 
 def _with_saves(events: list[Event], saves: Iterable[Save]) -> list[Event]:

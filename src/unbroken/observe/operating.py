@@ -21,6 +21,7 @@ from unbroken.checkpoint.records.run import Status, open_registered, read_writte
 from unbroken.checkpoint.store import Store, StoreError
 from unbroken.checkpoint.store.timeouts import for_host
 from unbroken.comm.messages import host_of
+from unbroken.comm.shared_flags import SharedFlags
 from unbroken.comm.system import REAL_SYSTEM, System
 from unbroken.errors import Refused, UnbrokenError
 from unbroken.observe.debts import Debt
@@ -75,6 +76,8 @@ class LiveRun:
         self._status = status if status and status.launch == launch.id else None
         if self._status and not self._status.live:
             raise self._not_live
+        if not SharedFlags(launch.job, launch.steps).has_this_protocol:  # An entry of this version would end its hosts.
+            raise Refused("The run's hosts have another version of Unbroken. Use that one, or send them SIGTERM.")
         self._has_shown_life = False
         self._ending = ""
         """The state in which the launch has ended, once it has."""
@@ -223,8 +226,6 @@ class LiveRun:
             self._ending = "stopped" if self._state.stop_of(self._launch) else "launched anew"
         if status is None or status.launch != self._launch:
             return None
-        if status.answers is None and status.live:
-            raise Refused("The run's version of Unbroken takes no orders. Send its hosts SIGTERM to save and stop.")
         if debt:
             debt.note(status)
         self._status = status

@@ -45,6 +45,8 @@ class EventFeed:
     def __init__(self, store: Store, show: Callable[[Event], None]) -> None:
         self.store, self._readers, self._show = store, ReadThreads(), show
         self._events: queue.SimpleQueue[Event | None] = queue.SimpleQueue()
+        self.note_step: Callable[[int], None] = lambda _: None
+        """Is called before a step is shown."""
         self._step: int | None = None
         self._saved: Saved | None = None
         self._evaluated = -1
@@ -93,6 +95,8 @@ class EventFeed:
             self._evaluated = max(self._evaluated, event.step)
         elif isinstance(event, Stepped) and event.evaluated and event.evaluated.step > self._evaluated:
             self._emit(event.evaluated)
+        if isinstance(event, Stepped):
+            self.note_step(event.step)
         self._show(event.brief() if isinstance(event, Stepped | Evicted) else event)
 
     def _fill_last_evaluation(self, step: int) -> None:

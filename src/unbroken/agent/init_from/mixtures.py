@@ -8,7 +8,8 @@ import msgspec
 from unbroken.agent.init_from.parent import Parent, refusal
 from unbroken.checkpoint import ledger
 from unbroken.checkpoint.records import fingerprints
-from unbroken.checkpoint.records.run import RunRecord
+from unbroken.checkpoint.records.run import RunRecord, stored_run
+from unbroken.checkpoint.records.shown_steps import last_shown
 from unbroken.checkpoint.records.texts import current_future, first_future, has_trained
 from unbroken.checkpoint.store import Store
 from unbroken.data.sources import Inherited, MixtureRecord, inherit, schedule_of_job
@@ -38,13 +39,14 @@ def record_mixture(store: Store, record: MixtureRecord, future: Future | None = 
     store.put(path, zlib.compress(msgspec.json.encode(record), 1))
 
 
-def check_past_turns(store: Store, model: Model, future: Future | None, trained: int) -> None:
-    """Refuses new weights that give any step up to `trained` another example."""
+def check_past_turns(store: Store, directory: str, model: Model, future: Future | None, recorded: int) -> None:
+    """Refuses new weights that give any step that is `recorded`, or may have been shown, another example."""
     if "weights" not in replaced_parts(current_future(store), future):
         return
     if not (stored := read_mixture(store)):
         raise Damaged(f"The run's record is damaged: that of its Mixture is missing. {_REMEDY}")
-    end = model.order.position_after(trained)
+    shown = last_shown(store, ledger.read(store), stored_run(store) or "", directory)
+    end = model.order.position_after(max(recorded, min(shown, model.job.steps)))
     if (position := stored.schedule.first_difference(schedule_of_job(model), end)) is not None:
         raise Refused(
             f"the Mixture's weights give position {position} another example, and the run has trained on it. Make them "

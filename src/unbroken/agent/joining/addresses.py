@@ -11,6 +11,7 @@ import zmq
 from msgspec.structs import replace
 
 from unbroken.comm.etcd import Etcd, EtcdAway
+from unbroken.comm.etcd_member import Member
 from unbroken.comm.settings import Settings
 from unbroken.comm.sockets import Keys, Network, Socket
 from unbroken.errors import Refused, UnbrokenError
@@ -77,6 +78,14 @@ def find_address(endpoints: str) -> str:
         return found[0]
     # Debian resolves a machine's own name to loopback, so the route may use loopback although etcd is public.
     return _address_of_local_etcd({member.rpartition(":")[2] for member in members}) or found[0]
+
+
+def has_member_on_this_machine(endpoints: str) -> bool:
+    for endpoint in endpoints.split(","):
+        with suppress(OSError), socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe:
+            probe.bind((Member(endpoint.strip(), "").address[0], 0))  # Only an address of its own can be bound.
+            return True
+    return False
 
 
 def _address_of_local_etcd(ports: set[str]) -> str:

@@ -34,7 +34,8 @@ from unbroken.agent.joining.room_to_launch import RoomToLaunch
 from unbroken.checkpoint import forgotten, ledger
 from unbroken.checkpoint.attempts import keep_changes, remember_keep
 from unbroken.checkpoint.ledger import FencedStore, Ledger, LedgerState
-from unbroken.checkpoint.ledger.changes import Change, Keep, KeepEvery, Launch, Revise, SetMetrics
+from unbroken.checkpoint.ledger.changes import Change, Keep, KeepEvery, Launch, Revise, SetMetrics, Shown
+from unbroken.checkpoint.records import shown_steps
 from unbroken.checkpoint.records.run import (
     agree_on_future,
     agree_on_rates,
@@ -198,6 +199,7 @@ class Entrance:
             self._room = None
             self._agree_on_metrics(state.launch)
             agree_on_future(host.store, state, self._preflight.texts.future)
+            shown_steps.require_rates_of(state.launch.shown if state.launch else Shown(), self._rates)
             agree_on_rates(host.store, self._rates, is_first=False)
             update_run_record(host.store, self._preflight)
         else:
@@ -211,8 +213,10 @@ class Entrance:
             if forgotten.commit_the_rest(host.store, state):
                 self._started = None
                 return None
-            course = resuming.new_course(host.store, state, self._rates, self._preflight.job.order)
-            self._own = replace(self._own, course=course)
+            order = self._preflight.job.order
+            course = resuming.new_course(host.store, state, self._rates, order)
+            shown = shown_steps.require_same_past(host.store, state, host.settings.directory, self._rates, order)
+            self._own = replace(self._own, course=course, shown=shown)
             revised = self._revisions(state)
             update_run_record(host.store, self._preflight, is_first=True)
         keep = self._unspent_keep_flags(outcome, state)
@@ -265,6 +269,7 @@ class Entrance:
     def _as_founder(self, state: LedgerState) -> Membership:
         Ledger(self._host.store).append()  # The answer to the launch may have been lost before it was durable.
         agree_on_rates(self._host.store, self._rates, is_first=True)
+        shown_steps.forget_earlier_notes(self._run, self._host.settings.directory, self._own.id)
         if not self._host.is_local:
             own, reserved = LastEntry.of(self._run, state), self._reserved
             self._memory.record_launch(replace(own, provisional=reserved.provisional, displaced=reserved.displaced))

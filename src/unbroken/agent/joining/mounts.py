@@ -3,15 +3,18 @@
 import os
 import re
 import socket
+import tempfile
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
 import psutil
 
+from unbroken.agent.joining.addresses import has_member_on_this_machine
 from unbroken.checkpoint.store import StoreError
 
 _FSTAB, _SYSTEMD_UNITS = Path("/etc/fstab"), Path("/etc/systemd/system")
+_ROOT, _TEMPORARY = Path("/"), ("/tmp", "/var/tmp")
 
 
 def require_configured_mounts(directory: str) -> None:
@@ -26,6 +29,25 @@ def require_configured_mounts(directory: str) -> None:
             raise StoreError(
                 f"{directory} lies on {point}, which is in {source} but not mounted: check that it is mounted. "
                 "To use the disk beneath it, take it out of that file."
+            )
+
+
+def refuse_a_bare_mount_point(directory: str, etcd: str) -> None:
+    """Raises `StoreError` for a host of several machines whose --dir would begin in an empty folder of its own disk.
+
+    That is how a mount looks that a script has yet to make. Nobody mounts a store in a folder for temporary files.
+    """
+    if directory.startswith("s3://") or has_member_on_this_machine(etcd):
+        return
+    path = Path(os.path.realpath(directory))
+    if any(path.is_relative_to(os.path.realpath(folder)) for folder in (tempfile.gettempdir(), *_TEMPORARY)):
+        return
+    with suppress(OSError):  # The store reports a path that cannot be read.
+        folder = next(folder for folder in (path, *path.parents) if folder.exists())
+        if folder.stat().st_dev == _ROOT.stat().st_dev and not any(folder.iterdir()):
+            raise StoreError(
+                f"{folder} is an empty folder on this machine's own disk, and etcd is on another machine: check that "
+                f"the store is mounted. To begin a run on this disk, first do `touch {folder / '.not-a-mount'}`."
             )
 
 

@@ -28,6 +28,14 @@ class NewCourse(msgspec.Struct, frozen=True):
     first_step: int
 
 
+class Shown(msgspec.Struct, frozen=True, omit_defaults=True):
+    """An earlier launch may have shown the steps up to `step`, which the history lacks: see records/shown_steps.py."""
+
+    step: int = 0
+    rates: int = 0
+    """The running hash of their rates, or 0."""
+
+
 class Launch(_Change, frozen=True, tag="launch"):
     """One cluster takes the right to write to the run. The writers of all earlier launches lose it for good."""
 
@@ -42,6 +50,7 @@ class Launch(_Change, frozen=True, tag="launch"):
     course: NewCourse | None = None
     metrics: str | None = ""
     """`JobTexts.metrics`. None from a host without workers, which computes none."""
+    shown: Shown = Shown()
 
 
 class Revise(_Change, frozen=True, tag="revise"):

@@ -32,9 +32,10 @@ LARGEST = 64 << 20
 BASE_EVERY = 100
 VERSION = 1
 _SEALED = re.compile(rb'\{"hash":"([0-9a-f]{32})","body":(.*)\}\n', re.DOTALL)
-_FENCE = b'{"head":null,"previous":null,'
-"""Each record begins so. Version 0.3.0 would ignore the fields that it does not know, and then prune by a wrong state.
-But it cannot decode these two, and so tells its user to upgrade."""
+_FENCE, _EARLIER_FENCE = b'{"previous":null,"head":null,', b'{"head":null,"previous":null,'
+"""Each record begins so. Versions up to 0.4.0 would ignore the fields that they do not know, and write a snapshot
+without them. But they cannot decode these two, and so tell their user to upgrade. Later versions need no other fence,
+since this one refuses any field that it does not know."""
 _IF_COVERED = "The run does not need that entry, and can go on. Delete nothing, and put the file back if you can."
 
 
@@ -101,7 +102,7 @@ def _read_entries(store: Store) -> LedgerState:
 
 def read_snapshot(store: Store) -> LedgerState | None:
     """None if it is missing or damaged, since the entries can replace it."""
-    with suppress(Damaged, Refused):
+    with suppress(Damaged):
         return _decode(store.get(SNAPSHOT, LARGEST), LedgerState, 0)[1]
     return None
 
@@ -183,10 +184,26 @@ def _decode(data: bytes | None, kind: type[T], number: int) -> tuple[str, T]:
     if (found := hash_of(data)) is None:
         raise _damaged(number, "does not match its checksum")
     body = data[data.index(b"{", 1) : -2]
-    try:
-        return found, msgspec.json.decode(b"{" + body[len(_FENCE) :] if body.startswith(_FENCE) else body, type=kind)
-    except (msgspec.DecodeError, ValueError, RecursionError):
-        raise Refused(f"{entry_path(number)} was written by a later version of Unbroken. Upgrade this host.") from None
+    if body.startswith((_FENCE, _EARLIER_FENCE)):
+        body = b"{" + body[len(_FENCE) :]
+    with suppress(msgspec.DecodeError, ValueError, RecursionError):
+        record = msgspec.json.decode(body, type=kind)
+        has_later_rules = isinstance(record, Entry) and record.version > VERSION
+        if not (has_later_rules or _has_unknown_field(msgspec.json.decode(body), record)):
+            return found, record
+    path = entry_path(number) if number else SNAPSHOT
+    raise Refused(f"{path} was written by a later version of Unbroken. Upgrade this host.")
+
+
+def _has_unknown_field(written: object, decoded: object) -> bool:
+    """Records also hold events and other structs, which must take unknown fields when they come from elsewhere."""
+    if isinstance(written, dict) and isinstance(decoded, msgspec.Struct):
+        known = dict(zip(decoded.__struct_encode_fields__, msgspec.structs.astuple(decoded), strict=True))
+        names = written.keys() - {decoded.__struct_config__.tag_field}
+        return any(name not in known or _has_unknown_field(written[name], known[name]) for name in names)
+    if isinstance(written, list) and isinstance(decoded, tuple):
+        return any(map(_has_unknown_field, written, decoded))
+    return False
 
 
 def _listed(store: Store) -> list[int]:

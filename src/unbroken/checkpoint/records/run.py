@@ -99,9 +99,10 @@ class Status(msgspec.Struct, frozen=True):
     failure: Failed | None = None  # Not set for a failed spot check, which has its own mark.
     leaving: int = 0  # How many workers belong to hosts that are stopping.
     hosts: tuple[str, ...] = ()  # The names of the agents that are in the run.
-    answers: dict[str, Answer] | None = None  # By the orders' names. None from a version that takes no orders.
+    answers: dict[str, Answer] = {}  # By the orders' names.
     left: tuple[str, ...] = ()  # The workers of `layout` whose hosts have stopped. Only a new layout drops them.
     reached: int = 0  # The highest step that the launch has reported. After a restore, `step` is lower.
+    may_reach: int = 0  # The run shows no later step before its next status is written, unless the store is away.
     stop_owes: int | None = None  # Set while `unbroken stop` stands: the step that it must save.
 
     @property

@@ -101,7 +101,7 @@ def check_inputs(role: DataCheckRole, timeout: float, answer: int, early: Loaded
         check_weights(check.model)
         if unknown_until:
             _refuse_unless_trusted(job, f"the run has only samples of its learning rates up to step {unknown_until}")
-        check_past_turns(store, check.model, role.samples.future, recorded.trained)
+        check_past_turns(store, settings.directory, check.model, role.samples.future, recorded.trained)
         plan = check.run(role.is_edited)
         record_mixture(store, record_of(check.model, loads=not role.is_brief), role.samples.future)
     except StoreError as error:
