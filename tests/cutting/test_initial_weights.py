@@ -21,8 +21,6 @@ def state_of(builder: Callable[[], nn.Module], name: str = "looped") -> dict[str
 @pytest.mark.parametrize("name", ["nanogpt", "llama", "vit", "encoder", "recurrent"])
 def test_they_have_the_distributions_of_the_plain_model(name: str) -> None:
     plain, state = modules.MODELS[name](), initial_state(cut(modules.job(name)))
-    if name == "llama":
-        plain.init_weights()
     for key, expected in plain.state_dict().items():
         if expected.std() == 0 or key == "pe":
             assert torch.equal(state[key], expected), key

@@ -3,12 +3,14 @@
 The builder gets ordinary tensors, but the storage of a large one is empty, and the operations that would fill it go on
 a tape. To compute a weight is to replay the operations that it depends on. Each random operation has a seed of its own,
 so a weight is the same whichever others are computed beside it.
+
+The tape trusts only the operations of deferrable.py, on plain tensors. It runs all others at once.
 """
 
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cache, partial
 from typing import Any
 
@@ -16,6 +18,7 @@ import torch
 from torch import Tensor, UntypedStorage
 from torch.overrides import TorchFunctionMode
 
+from unbroken.cutting.deferrable import is_deferrable
 from unbroken.device.host import tensor_digest
 from unbroken.errors import Refused
 from unbroken.numerics.digests import digest
@@ -76,27 +79,37 @@ class _Operation:
     """Or the state of a generator. None if it draws nothing."""
     marks: list[tuple[Tensor, object]]
     """Of the large tensors that it reads, and that have their values. See `_mark_of`."""
+    default_dtype: torch.dtype
 
 
 class Tape(TorchDispatchMode):
-    def __init__(self, advances: Advances, on_operation: Callable[[], None], draws_as_the_builder: bool) -> None:
+    def __init__(
+        self, advances: Advances, draws_as_the_builder: bool, on_operation: Callable[[], None] = lambda: None
+    ) -> None:
         """`advances` may be shared among tapes. `on_operation` is called for each that is not on `meta`.
 
         `draws_as_the_builder` gives the very values of a plain call, which takes the time of all its draws.
         """
         super().__init__()  # type: ignore[no-untyped-call]
         self._advances, self._on_operation = advances, on_operation
-        self._seed = None if draws_as_the_builder else torch.initial_seed()
+        self._draws_as_the_builder = draws_as_the_builder
         self.has_loaded = False
         """Whether the builder has copied values from elsewhere into a large tensor."""
         self._operations: list[_Operation] = []
         self._empty = weakref.WeakKeyDictionary[UntypedStorage, Memory]()
+        self._unset = weakref.WeakSet[UntypedStorage]()
 
     @contextmanager
     def recording(self) -> Iterator[None]:
         """Afterwards, no tensor with an empty storage may be used. Replace its `data`, or call `fill_the_rest`."""
+        self._seed = None if self._draws_as_the_builder else torch.initial_seed()
         with wrapping_truncated_normal(self._truncated_normal), _DirectUses(self._fill, self._on_operation), self:
             yield
+
+    def is_unset(self, tensor: Tensor) -> bool:
+        """Whether it comes from an operation such as `empty`, and nothing has written to it since."""
+        with without_modes():
+            return _has_storage(tensor) and tensor.untyped_storage() in self._unset
 
     def source_of(self, tensor: Tensor) -> Deferred | Tensor:
         """The tensor itself, if it has its values."""
@@ -117,7 +130,10 @@ class Tape(TorchDispatchMode):
 
     def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         with without_function_modes():  # They are still on within a constructor such as `torch.FloatTensor`.
-            return self._dispatch(func, args, kwargs or {})
+            result = self._dispatch(func, args, kwargs or {})
+            if func.overloadpacket in _LEAVE_UNSET and _has_storage(result):
+                self._unset.add(result.untyped_storage())
+            return result
 
     def _dispatch(self, func: Any, args: Any, kwargs: Any) -> Any:
         tensors = _tensors_in((args, kwargs))
@@ -126,6 +142,7 @@ class Tape(TorchDispatchMode):
         given = [args[place] if place < len(args) else kwargs.get(name) for place, name in written_arguments(func)]
         if operator_name(func) in _CHANGE_MEMORY or "out" in kwargs:
             self._fill_now(tensors)
+        self._fill_now(tensor for tensor in tensors if not _is_plain(tensor))
         if func.is_view or _has_tag(func, torch.Tag.inplace_view):
             with self._with_addresses(tensors):
                 return func(*args, **kwargs)
@@ -135,8 +152,9 @@ class Tape(TorchDispatchMode):
         return self._make(func, args, kwargs, is_random)
 
     def _write(self, func: Any, args: Any, kwargs: Any, written: list[Tensor], is_random: bool) -> Any:
+        self._note_writes(written)
         is_usual = len(written) == 1 and written[0] is args[0]
-        if is_usual and self._memory_of(args[0]):
+        if is_usual and self._memory_of(args[0]) and all(map(_is_plain, _tensors_in((args, kwargs)))):
             self._record(func, args, kwargs, written, (), is_random)
             return args[0]
         self._fill_now(written)
@@ -160,6 +178,7 @@ class Tape(TorchDispatchMode):
         with without_modes():
             if not tensor.is_meta:
                 self._on_operation()
+            self._fill_now([] if _is_plain(tensor) else [tensor])
             return self._write(function, (tensor, *settings), {"generator": generator}, [tensor], is_random=True)
 
     def _at_once(self, func: Any, args: Any, kwargs: Any) -> Any:
@@ -184,7 +203,14 @@ class Tape(TorchDispatchMode):
         made: list[Any] = [self.source_of(tensor) for tensor in results]
         writes = _memories_in([*made, *map(self.source_of, written)])
         seed = self._draw_seed(func, arguments) if is_random else None
-        self._operations.append(_Operation(func, arguments, _memories_in(arguments), writes, made, seed, marks))
+        reads = _memories_in(arguments)
+        operation = _Operation(func, arguments, reads, writes, made, seed, marks, torch.get_default_dtype())
+        if not is_deferrable(func):
+            # It may write any operand, as batch norm does, whatever its schema says. So it runs now, on the very
+            # tensors that have their values. It stays on the tape for the others, which keeps their seeds.
+            operation.writes |= reads
+            _run(replace(operation, arguments=_mapped(Tensor, self.source_of, (args, kwargs))), self._replay(reads))
+        self._operations.append(operation)
 
     def _draw_seed(self, func: Any, arguments: Any) -> int | Tensor:
         """A builder that seeds a generator itself gets exactly that generator's draws, which takes their time."""
@@ -209,16 +235,17 @@ class Tape(TorchDispatchMode):
                 steps.append((operation, (operation.reads | operation.writes) - needed))
                 needed |= operation.reads | operation.writes
         storages: dict[Memory, UntypedStorage] = {}
-        with torch.no_grad():
-            for operation, last_used in reversed(steps):
-                _run(operation, storages)
-                for memory in last_used:
-                    del storages[memory]
+        for operation, last_used in reversed(steps):
+            _run(operation, storages)
+            for memory in last_used:
+                del storages[memory]
         return storages
 
     def _memory_of(self, tensor: Tensor) -> Memory | None:
-        is_plain = type(tensor) in (Tensor, torch.nn.Parameter) and tensor.layout == torch.strided
-        return self._empty.get(tensor.untyped_storage()) if is_plain else None
+        return self._empty.get(tensor.untyped_storage()) if _has_storage(tensor) else None
+
+    def _note_writes(self, tensors: Iterable[Tensor]) -> None:
+        self._unset -= {tensor.untyped_storage() for tensor in tensors if _has_storage(tensor)}
 
     def _new_empty(self, like: Tensor) -> Tensor:
         tensor = torch.empty_strided(like.shape, like.stride(), dtype=like.dtype)
@@ -237,8 +264,9 @@ class Tape(TorchDispatchMode):
                     stack.callback(tensor.untyped_storage().resize_, 0)
             yield
 
-    def _fill(self, tensors: Iterable[Tensor]) -> None:
+    def _fill(self, tensors: Sequence[Tensor]) -> None:
         with without_modes():
+            self._note_writes(tensors)
             self._fill_now(tensors)
 
     def _fill_now(self, tensors: Iterable[Tensor]) -> None:
@@ -256,7 +284,7 @@ class Tape(TorchDispatchMode):
 class _DirectUses(TorchFunctionMode):
     """Sees what is done to a tensor without an operation."""
 
-    def __init__(self, before_reading: Callable[[Iterable[Tensor]], None], on_new_data: Callable[[], None]) -> None:
+    def __init__(self, before_reading: Callable[[Sequence[Tensor]], None], on_new_data: Callable[[], None]) -> None:
         super().__init__()
         self._before_reading, self._on_new_data = before_reading, on_new_data
 
@@ -271,6 +299,16 @@ class _DirectUses(TorchFunctionMode):
 @cache
 def _has_tag(operator: Any, tag: torch.Tag) -> bool:
     return tag in operator.tags
+
+
+def _has_storage(tensor: Tensor) -> bool:
+    """A subclass that answers operations itself keeps its values in other tensors."""
+    return tensor.layout == torch.strided and type(tensor).__torch_dispatch__ is Tensor.__torch_dispatch__
+
+
+def _is_plain(tensor: Tensor) -> bool:
+    """Whether a `Deferred` would say all about it."""
+    return _has_storage(tensor) and not (tensor.is_conj() or tensor.is_neg() or tensor.is_quantized)
 
 
 def _mark_of(tensor: Tensor) -> object:
@@ -296,15 +334,8 @@ def _run(operation: _Operation, storages: dict[Memory, UntypedStorage]) -> None:
         )
     args, kwargs = _mapped(Deferred, lambda one: one.within(storages[one.memory]), operation.arguments)
     call = partial(_call, operation.function, *args, **{name: kwargs[name] for name in kwargs.keys() - {"generator"}})
-    if operation.seed is None:
-        results = call()
-    else:
-        with torch.random.fork_rng(devices=[]):
-            if isinstance(operation.seed, int):
-                torch.default_generator.manual_seed(operation.seed)
-            else:
-                torch.default_generator.set_state(operation.seed)
-            results = call(generator=None) if "generator" in kwargs else call()
+    with _as_recorded(operation):
+        results = call(generator=None) if "generator" in kwargs else call()
     for expected, result in zip(operation.results, _tensors_in(results), strict=False):
         storage = result.untyped_storage()
         if (result.stride(), storage.nbytes()) != (expected.strides, expected.memory.size):
@@ -313,11 +344,28 @@ def _run(operation: _Operation, storages: dict[Memory, UntypedStorage]) -> None:
         storages[expected.memory] = storage
 
 
+@contextmanager
+def _as_recorded(operation: _Operation) -> Iterator[None]:
+    """A weight may be computed in the midst of a forward pass. Autocast came before the tape, if the builder had it."""
+    with ExitStack() as stack:
+        stack.enter_context(torch.no_grad())
+        stack.enter_context(torch.autocast("cpu", enabled=False))
+        stack.callback(torch.set_default_dtype, torch.get_default_dtype())
+        torch.set_default_dtype(operation.default_dtype)
+        if operation.seed is not None:
+            stack.callback(torch.default_generator.set_state, torch.default_generator.get_state())
+            if isinstance(operation.seed, int):
+                torch.default_generator.manual_seed(operation.seed)
+            else:
+                torch.default_generator.set_state(operation.seed)
+        yield
+
+
 def _on_meta(func: Any, args: Any, kwargs: dict[str, Any]) -> Any:
     """The results without values. None if their shapes need values, or if they are not plain tensors on the CPU."""
     tensors = _tensors_in((args, kwargs))
     devices = [torch.device(kwargs.get("device") or "cpu"), *(tensor.device for tensor in tensors)]
-    if any(device.type != "cpu" for device in devices) or any(one.layout != torch.strided for one in tensors):
+    if any(device.type != "cpu" for device in devices) or not all(map(_is_plain, tensors)):
         return None
 
     def on_meta(tensor: Tensor) -> Tensor:

@@ -2,6 +2,7 @@
 
 import copy
 import gc
+import sys
 import traceback
 from collections import Counter
 from collections.abc import Callable, Sequence
@@ -14,14 +15,17 @@ import torch
 from msgspec.structs import replace
 from torch import Tensor, nn
 
+from unbroken.cutting.building import init_weights_of
 from unbroken.cutting.calls import Anatomy
-from unbroken.cutting.deferred import Advances
+from unbroken.cutting.deferred import Advances, Tape
 from unbroken.cutting.hollow import Hollow
+from unbroken.cutting.older_builds import OlderChoice
 from unbroken.cutting.outline import Outline
 from unbroken.cutting.piece import Piece, attributes_of
 from unbroken.cutting.replay import AnotherBranch
 from unbroken.cutting.shell import ancestors, cannot_cut, line_in, uses_of_parameters
 from unbroken.cutting.trial import Trial, hashes_of
+from unbroken.device.arithmetic import LAST_UNCOMPARED
 from unbroken.errors import Refused, UnbrokenError
 from unbroken.job import Job
 from unbroken.numerics.after_step import has_after_step
@@ -29,6 +33,7 @@ from unbroken.numerics.batches import load_batch
 from unbroken.numerics.evaluation import eval_mode
 from unbroken.numerics.model import Model
 from unbroken.numerics.names import BUILDING
+from unbroken.numerics.revision import job_revision
 from unbroken.numerics.state import read_json
 from unbroken.step_number import at_step
 from unbroken.torch_private import tree_map_only
@@ -38,6 +43,10 @@ _HIDDEN = (
     "Its modules can give each other only their arguments and results, or values in the model's attributes. "
     "And a value must not leave PyTorch between them, as for NumPy or TorchScript"
 )
+_NOT_INITIALISED = (
+    "Warning: {} has a method `init_weights` that the builder does not seem to call, so the run begins with the "
+    "weights of the constructor. If you want that call, make it in the builder."
+)
 
 
 class Pieces:
@@ -45,15 +54,30 @@ class Pieces:
 
     def __init__(self, job: Job, draws_as_the_builder: bool = False) -> None:
         """`draws_as_the_builder` is as for `Tape`."""
-        assert job.model is not None
-        self._draws_as_the_builder = draws_as_the_builder
-        self._builder, self._seed, self._advances = job.model, job.seed, Advances()
+        self._job, self._draws_as_the_builder, self._advances = job, draws_as_the_builder, Advances()
 
-    def hollow(self) -> Hollow:
-        return Hollow(self._builder, self._seed, self._advances, self._draws_as_the_builder)
+    def hollow(self, outline: Outline) -> Hollow:
+        tape = Tape(self._advances, self._draws_as_the_builder)
+        return Hollow(self._job, tape, lambda _: outline.calls_init_weights)
+
+    def first_hollow(self) -> tuple[Hollow, bool]:
+        """Also returns `Outline.calls_init_weights`."""
+        older, choices = OlderChoice(), list[bool]()
+        tape = Tape(self._advances, self._draws_as_the_builder, older.note_operation)
+
+        def choose(model: nn.Module) -> bool:
+            as_before = older.calls_init_weights(model, tape.has_loaded)
+            has_no_values = all(weight.is_meta or tape.is_unset(weight) for weight in model.parameters())
+            is_needed = has_no_values and init_weights_of(model) is not None
+            choices.append(as_before if job_revision(self._job) <= LAST_UNCOMPARED else is_needed)
+            if as_before and not choices[0]:
+                print(_NOT_INITIALISED.format(type(model).__name__), file=sys.stderr, flush=True)
+            return choices[0]
+
+        return Hollow(self._job, tape, choose), choices[0]
 
     def build(self, outline: Outline, index: int) -> Piece:
-        hollow = self.hollow()
+        hollow = self.hollow(outline)
         hollow.fill(outline.layers[index].tensors & hollow.tensors.keys())
         return self.assemble(hollow, outline, index)
 
@@ -104,7 +128,7 @@ def find_outline(model: Model) -> Outline:
 def _find_outline(model: Model) -> Outline:
     job, pieces = model.job, Pieces(model.job)
     with model.calls(f"{BUILDING} the model", "at set-up"):
-        hollow = pieces.hollow()
+        hollow, calls_init_weights = pieces.first_hollow()
     blocks = _find_blocks(hollow.model, job.blocks)
     anatomy = Anatomy(hollow.model, blocks)
 
@@ -122,7 +146,7 @@ def _find_outline(model: Model) -> Outline:
     _check_after_steps(anatomy, outline)
     outline = replace(outline, tied=_ties(anatomy, outline))
     weight_bytes = sum(tensor.numel() * tensor.itemsize for tensor in anatomy.tensors.values())
-    outline = replace(outline, weight_bytes=weight_bytes, calls_init_weights=hollow.has_called_init_weights)
+    outline = replace(outline, weight_bytes=weight_bytes, calls_init_weights=calls_init_weights)
     return _Comparison(model, pieces, trial, outline).run()
 
 

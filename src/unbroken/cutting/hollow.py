@@ -1,44 +1,38 @@
 """Builds a model whose weights take no memory, and gives them their initial values on request."""
 
-import inspect
 from collections.abc import Callable, Collection
-from types import CodeType
 
 import torch
 from torch import Tensor, nn
 
 from unbroken.cutting.building import build, on_the_cpu, places_of_tensors, seed_for_building
-from unbroken.cutting.deferred import Advances, Deferred, Tape
+from unbroken.cutting.deferred import Deferred, Tape
 from unbroken.cutting.shell import stand_in
 from unbroken.device.interface import default_device
 from unbroken.errors import Refused
+from unbroken.job import Job
+from unbroken.numerics.after_step import has_after_step
 from unbroken.numerics.overlap import overlapping_within
 from unbroken.torch_private import set_data
-
-_LOADING = ("load_state_dict", "from_pretrained")
-_SET_NO_VALUES = ("__init__", "__deepcopy__", "_apply")
-"""Constructors, copies and conversions."""
 
 
 class Hollow:
     """The whole model, in which each tensor holds a `stand_in` until it is filled. It is the same in every process."""
 
-    def __init__(
-        self, builder: Callable[[], nn.Module], seed: int, advances: Advances, draws_as_the_builder: bool
-    ) -> None:
-        seed_for_building(seed)
-        self._callers: dict[int, CodeType] = {}
-        """The functions within which the builder has worked on tensors."""
-        self._has_constructed = self._has_own_values = False
-        """Whether it has done so in a constructor, and whether it has set values afterwards."""
-        self._tape = Tape(advances, self._note_operation, draws_as_the_builder)
+    def __init__(self, job: Job, tape: Tape, needs_init_weights: Callable[[nn.Module], bool]) -> None:
+        """Takes a new tape."""
+        seed_for_building(job.seed)
+        self._tape = tape
         with on_the_cpu(), self._tape.recording():
-            self.model = self._build(builder)
+            self.model = build(job, needs_init_weights)
         self.tensors: dict[str, Tensor] = {}
         """Each by its first path."""
         self._sources: dict[str, Deferred | Tensor] = {}
         with on_the_cpu():
             self._take_values_out()
+            self._refuse_shared_memory()
+            self.empty(self.tensors)
+            self._fill_what_is_kept()
 
     def fill(self, paths: Collection[str]) -> None:
         with on_the_cpu():
@@ -62,56 +56,30 @@ class Hollow:
         owner, _, name = path.rpartition(".")
         return torch.device("cpu") if name in vars(self.model.get_submodule(owner)) else default_device().torch_device
 
-    def _build(self, builder: Callable[[], nn.Module]) -> nn.Module:
-        return build(builder, self._needs_init_weights)
-
-    def _needs_init_weights(self, model: nn.Module) -> bool:
-        self.has_called_init_weights = self._pending_initializer(model) is not None
-        return self.has_called_init_weights
-
-    def _pending_initializer(self, model: nn.Module) -> Callable[[], object] | None:
-        """torchtitan's models leave it to the trainer to call `init_weights`. A builder's own values must stay."""
-        method = getattr(model, "init_weights", None)
-        if not inspect.ismethod(method) or self._has_own_values or self._tape.has_loaded:
-            return None
-        constructor = getattr(inspect.unwrap(type(model).__init__), "__code__", None)
-        if self._has_constructed and constructor and "init_weights" in constructor.co_names:
-            return None  # The model has decided that by itself, as timm's do.
-        own = inspect.unwrap(method.__func__).__code__
-        if any(code is own or code.co_name in _LOADING for code in self._callers.values()):
-            return None
-        try:
-            inspect.signature(method).bind()
-        except TypeError:  # It is meant for `apply`.
-            return None
-        return method
-
-    def _note_operation(self) -> None:
-        frame, names = inspect.currentframe(), set[str]()
-        while frame and frame.f_code is not Hollow._build.__code__:
-            self._callers[id(frame.f_code)] = frame.f_code
-            names.add(frame.f_code.co_name)
-            frame = frame.f_back
-        self._has_own_values |= self._has_constructed and names.isdisjoint(_SET_NO_VALUES)
-        self._has_constructed |= "__init__" in names
-
     def _take_values_out(self) -> None:
-        """Leaves each object in its place, so that ties, hooks and a parameter's attributes stay as they were built."""
+        """A parameter stays the same object, so that its ties, hooks and attributes stay as they were built.
+
+        Any other tensor gets a new object, since a cache or a global may hold the old one for the next build.
+        """
         own: dict[Tensor, Tensor] = {}
+        # The module may reach these by a second way, such as a list, and must then see what `after_step` has written.
+        written = {buffer for module in self.model.modules() if has_after_step(module) for buffer in module.buffers()}
         for path, (module, name), tensor in list(places_of_tensors(self.model)):
             if type(tensor) not in (Tensor, nn.Parameter) or tensor.layout != torch.strided or tensor.is_meta:
                 continue
-            if isinstance(tensor, nn.Parameter) and tensor.numel() > 1 and not any(tensor.stride()):  # A stand-in.
-                raise Refused(f"The builder of `model` returns {path} from an earlier call. It must make a new model.")
             if tensor not in own:
                 source = self._tape.source_of(tensor)
-                may_outlive = isinstance(source, Tensor) and not isinstance(tensor, nn.Parameter)  # As a global may.
-                self.tensors[path] = own[tensor] = tensor.detach() if may_outlive else tensor
+                stays = isinstance(tensor, nn.Parameter) or (tensor in written and isinstance(source, Deferred))
+                if isinstance(tensor, nn.Parameter) and tensor.numel() > 1 and not any(tensor.stride()):  # A stand-in.
+                    raise Refused(
+                        f"The builder of `model` returns {path} from an earlier call. It must make a new model."
+                    )
+                self.tensors[path] = own[tensor] = tensor if stays else _another_object(tensor)
                 self._sources[path] = source.data if isinstance(source, Tensor) else source
             if own[tensor] is not tensor:
                 setattr(module, name, own[tensor])
-        self._refuse_shared_memory()
-        self.empty(self.tensors)
+
+    def _fill_what_is_kept(self) -> None:
         for memory in self._tape.fill_the_rest():
             for path, source in self._sources.items():
                 if isinstance(source, Deferred) and source.memory is memory and self._is_trained(path):
@@ -130,6 +98,12 @@ class Hollow:
             for one, other in sorted(overlapping_within(dict(enumerate(values)))):
                 if self._is_trained(paths[one]):
                     raise _shares_memory(paths[one], paths[other])
+
+
+def _another_object(tensor: Tensor) -> Tensor:
+    other = tensor.new_empty(()).expand(tensor.shape).detach()  # It gets its `stand_in` next.
+    vars(other).update(vars(tensor))
+    return other
 
 
 def _shares_memory(path: str, other: str) -> Refused:

@@ -32,9 +32,16 @@ class Change(Enum):
     SHARED_GROUPS = "`optimizer` uses the same group dictionaries in each call, which the layers used to share"
     EAGER_DRAW = "a layer that computes with a float from `random` used to be compiled, and is now eager"
     BUFFER_STRIDES = "`after_step` assigns a tensor with other strides to a buffer, which each resume used to lose"
+    CUT = "its `model` does something between its blocks that an earlier version left out, or may have got wrong"
 
 
-_LAST_REVISION = {Change.COMPILED_DRAW: 2, Change.SHARED_GROUPS: 2, Change.EAGER_DRAW: 3, Change.BUFFER_STRIDES: 5}
+_LAST_REVISION = {
+    Change.COMPILED_DRAW: 2,
+    Change.SHARED_GROUPS: 2,
+    Change.EAGER_DRAW: 3,
+    Change.BUFFER_STRIDES: 5,
+    Change.CUT: 5,
+}
 """The last that had the other bits, unless that is revision 1."""
 
 

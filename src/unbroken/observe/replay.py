@@ -71,7 +71,7 @@ def replay(directory: str, file: JobFile, number: int, from_save: int | None, sh
         found = list(_contradictions(step, after, evidence[new.step], model.in_graphs(), rescheduled))
         if differing := history_checks.differences(new, reports.get(new.step, new)):
             found.insert(0, f"replay and history: {differing}")
-        if found and new.step == 1 and run.origin and preflight.older_run:
+        if found and new.step == 1 and run.origin and preflight.revision < 4:
             _refuse_other_first_weights(before, evidence[1])
         if found and new.step in reports:
             _refuse_other_inputs(store, model, preflight, reports[new.step])

@@ -47,8 +47,8 @@ def guarded(preflight: PreflightResult, store: Store, directory: str) -> Preflig
             f"{describe_older_run(directory, preflight.optimizers.changed_by_names)} A fork cannot give a layer "
             "another kind of optimizer, so first make such a filter pick the same weights as before."
         )
-    if revision >= 4:  # It differs in nothing else.
-        return preflight
+    if revision >= 4:  # The workers find all else in which it differs.
+        return replace(preflight, older_run=OlderRun(directory, revision))
     if (run.job.first_format or run.job.format) == 3 and began_with_inputs(store):
         revision = max(revision, 3)  # It was not recorded, but came with those pins.
     for doubt in _doubts(preflight, run, store) if revision < 3 else ():

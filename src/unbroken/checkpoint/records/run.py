@@ -28,6 +28,7 @@ from unbroken.checkpoint.records.texts import (
 )
 from unbroken.checkpoint.store import Owner, Store, open_store
 from unbroken.comm.messages import timeline_of
+from unbroken.device.arithmetic import LAST_UNCOMPARED, MAY_BE_ANOTHER_MODEL
 from unbroken.errors import Damaged, Refused
 from unbroken.events import Failed, LaidOut
 from unbroken.numerics.data_order import DataOrder, first_step_of_another_size, longer_of
@@ -422,6 +423,8 @@ def _match_texts(
 
 
 def _explained(differences: list[str], preflight: PreflightResult) -> list[str]:
+    if differences and preflight.revision <= LAST_UNCOMPARED and (preflight.outline or preflight.model_record):
+        return [*differences[:4], f"if you changed nothing, {MAY_BE_ANOTHER_MODEL}"]
     if not (differences and preflight.optimizers.changes_settings):
         return differences
     return [

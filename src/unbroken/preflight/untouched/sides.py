@@ -183,15 +183,13 @@ class Whole(Side):
     """What a plain PyTorch loop computes."""
 
     def _build(self) -> None:
-        job = self._model.job
-        assert job.model is not None
         with self._building():
             if self._attempt.has_own_weights:
                 with new_memory.filled_with(0):  # As the tape fills what the builder leaves uninitialised.
-                    module = build_plainly(job.model, job.seed, self._outline.calls_init_weights)
+                    module = build_plainly(self._model.job, self._outline.calls_init_weights)
                 self._module = module.to(self._model.device.torch_device)
             else:
-                hollow = self._pieces.hollow()
+                hollow = self._pieces.hollow(self._outline)
                 self._fill(hollow, frozenset(hollow.tensors))
                 self._module = hollow.model
         self._prepare(self._module)
@@ -211,7 +209,7 @@ class Chain(Side):
         self._layers: list[nn.Module] = []
         for index, layer in enumerate(self._outline.layers):
             with self._building():
-                hollow = self._pieces.hollow()
+                hollow = self._pieces.hollow(self._outline)
                 self._fill(hollow, layer.tensors)
                 self._prepare(hollow.model, layer.tensors)
                 self._layers.append(self._pieces.assemble(hollow, self._outline, index))
@@ -272,4 +270,4 @@ def _is_plain(tensor: Tensor) -> bool:
 
 def _hash_of(tensor: Tensor) -> str:
     values = tensor_digest(tensor.detach().as_subclass(Tensor)) if _is_plain(tensor) and tensor.numel() else ""
-    return f"{values} {tensor.dtype} {list(tensor.shape)} {tensor.requires_grad}"
+    return f"{values} {tensor.dtype} {list(tensor.shape)} {isinstance(tensor, nn.Parameter) and tensor.requires_grad}"
