@@ -3,6 +3,7 @@
 No sample is computed. A fault opens a check that is bound to fail, and the real code carries and marks the finding.
 """
 
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import TYPE_CHECKING
@@ -20,6 +21,7 @@ from unbroken.checkpoint.store import StoreError
 from unbroken.comm import messages as m
 from unbroken.comm.settings import CHECK_LAG, DOUBT_STEPS
 from unbroken.coordinator.effects import CommitCheckpoint, Effect, Emit
+from unbroken.numerics.samples import PassSample
 
 if TYPE_CHECKING:
     from tests.simulation.run import Run
@@ -46,8 +48,22 @@ class SpotChecks:
         """For each finding, the newest checkpoint that was old enough when its sample was taken."""
         self._doomed: set[tuple[Leader, int]] = set()
         """The commits that were asked for when the store already had a mark."""
+        self.is_wrong: Callable[[Worker, int], bool] = lambda worker, step: False
+        """Whether another machine's checker gets other results than this worker."""
+        self.repeated: set[tuple[int, int, int]] = set()
+        """The step, the micro-batch and the layer of each pass that a second machine has confirmed."""
         if self.enabled:
             self.start()
+
+    def repeat(self, worker: Worker, sample: PassSample, peers: list[str]) -> m.Finding | None:
+        """It takes two other machines to single the worker's out."""
+        others = set(map(m.machine_of, peers))
+        assert others and m.machine_of(worker.name) not in others
+        if not self.is_wrong(worker, sample.step):
+            self.repeated.add((sample.step, sample.micro_batch, sample.layer))
+            return None
+        culprit = m.machine_of(worker.name) if len(others) > 1 else ""
+        return m.Finding(f"{worker.name} computes wrongly.", sample.step, sample.step, culprit)
 
     def start(self) -> None:
         """Has the hosts answer open checks, and mark findings."""

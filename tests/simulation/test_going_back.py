@@ -16,7 +16,6 @@ from unbroken.checkpoint import ledger
 from unbroken.checkpoint.ledger import Ledger
 from unbroken.checkpoint.ledger import changes as c
 from unbroken.checkpoint.records import in_doubt
-from unbroken.comm import messages as m
 from unbroken.comm.messages import Finding
 from unbroken.comm.settings import DOUBT_STEPS, Cadence
 from unbroken.numerics.step_result import NonFinite, StepStats
@@ -88,77 +87,6 @@ def test_a_number_that_is_not_finite_stops_the_run_if_its_machine_was_needed(mon
     (failure,) = script.events(events.Failed)
     assert failure.in_doubt and "worker h1-0-0 got a number that is not finite" in failure.message
     assert not state(script).timelines
-
-
-@pytest.fixture
-def skipping(monkeypatch: pytest.MonkeyPatch) -> None:
-    real = Shape.profile
-    monkeypatch.setattr(Shape, "profile", lambda *arguments: replace(real(*arguments), skips_nonfinite=True))
-
-
-@pytest.mark.usefixtures("skipping")
-@pytest.mark.parametrize("stages", [1, 3])
-def test_a_number_that_only_one_machine_finds_not_finite_is_never_skipped(
-    stages: int, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    get_nan(script := training(0, stages), lambda host, _: host == "h1", monkeypatch)
-    script.run.checks._event = lambda *_: None
-    script.until(lambda: script.events(events.Failed) or state(script).barred_machines)
-    assert ("h1" in state(script).barred_machines) == (stages == 1)
-    assert not any(event.skipped for event in script.events(events.Stepped))
-
-
-@pytest.mark.usefixtures("skipping")
-@pytest.mark.parametrize("stage", [0, -1])
-@pytest.mark.parametrize(
-    ("hosts", "stages"), [((1, 1, 1), 1), ((1, 1, 1), 2), ((1, 1, 1), 3), ((2, 1), 2), ((4, 1), 2), ((4, 2), 3)]
-)
-def test_a_step_is_skipped_once_a_second_machine_has_got_such_a_number(
-    hosts: tuple[int, ...], stages: int, stage: int, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    def stats(step: Any, fits: bool = True) -> StepStats:
-        sound = real(step, fits)
-        if step.number != 8 or not hasattr(step, "_worker") or layer not in step._worker.trainer.stage.layers:
-            return sound
-        computed_by.add(step._worker.host)
-        return replace(sound, finite=False, non_finite=NonFinite(layer, "a layer"))
-
-    script, real, computed_by = training(0, stages, hosts=(0, *hosts)), Step.stats, set[str]()
-    layer = script.commands(m.Assign)[-1].layout.layers_of(stage % len(script.dp_groups()))[0]
-    monkeypatch.setattr(Step, "stats", stats)
-    log = script.leader.machine.log
-    script.until(lambda: any(decision.result.step == 8 for decision in log.decisions.values()))
-    assert all(decision.result.skipped for decision in log.decisions.values()) and len(computed_by) > 1
-
-
-@pytest.mark.usefixtures("skipping")
-@pytest.mark.parametrize(("hosts", "stages"), [((1, 1), 1), ((1, 1), 2), ((2, 1), 2), ((1, 2), 2), ((4, 2), 3)])
-@pytest.mark.parametrize("fault", ["the first machine", "the second machine", "the coordinator"])
-@pytest.mark.parametrize("during", [m.Quiesce, m.Assign, m.Work])
-def test_so_it_is_although_a_fault_interrupts_the_second_machine(
-    hosts: tuple[int, ...], stages: int, fault: str, during: type, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    def stats(step: Any, fits: bool = True) -> StepStats:
-        sound = real(step, fits)
-        if step.number != 8 or not (sound.losses and hasattr(step, "_worker")):
-            return sound
-        computed_by.add(step._worker.host)
-        return replace(sound, finite=False, non_finite=NonFinite(4, "the loss"))
-
-    script, real, computed_by = training(0, stages, hosts=(0, *hosts)), Step.stats, set[str]()
-    script.declare("kill_worker")
-    monkeypatch.setattr(Step, "stats", stats)
-    script.until(lambda: script.leader.machine.recovery.blame.faults)
-    (first,) = script.leader.machine.recovery.blame.faults
-    script.until(lambda: script.commands(during)[-1].seq.generation > first.generation)
-    script.until(lambda: script.commands(during)[-1].seq in (one.protocol.seq for one in script.run.workers.values()))
-    if fault == "the coordinator":
-        script.leader.kill()
-    else:
-        is_first = fault == "the first machine"
-        next(one for one in script.run.workers.values() if (one.host == m.host_of(first.worker)) == is_first).kill()
-    script.until(lambda: any(decision.result.skipped for decision in script.leader.machine.log.decisions.values()))
-    assert len(computed_by) == 2
 
 
 def test_a_job_that_fails_each_first_attempt_at_a_step_gets_only_one_machine_barred(

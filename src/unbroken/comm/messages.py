@@ -432,6 +432,8 @@ class Work(_Message, frozen=True, omit_defaults=True):
     """Compute the same step again with new fixed-point scales, because a gradient did not fit its scale."""
     keeps_passes: bool = False
     """With `rescale`: only the all-reduce is repeated, since all votes had spare sums."""
+    confirm: tuple[int, ...] = ()
+    """Micro-batches whose passes another machine must repeat before the vote, since the step is to be skipped."""
     quotas: Quotas = ()
     """If set, these replace the layout's numbers of micro-batches per worker, from this step on."""
     speeds: tuple[int, ...] = ()

@@ -50,6 +50,7 @@ from unbroken.coordinator.last_good_step import LastGoodStep
 from unbroken.coordinator.liveness import Eviction, Reason
 from unbroken.coordinator.membership import Membership
 from unbroken.coordinator.next_action import Action, Situation, next_action
+from unbroken.coordinator.non_finite import Confirm
 from unbroken.coordinator.open_checks import OpenCheckTracker
 from unbroken.coordinator.phases import Phase
 from unbroken.coordinator.recovery import Agreement, Recovery, agree
@@ -208,13 +209,15 @@ class CommitProtocol:
         if retry := self.counter.check_inputs(step, votes, trains=True):
             self._retry(retry)
             return
-        if not self.round.work.keeps_passes:
+        if not (self.round.work.keeps_passes or self.round.work.confirm):
             self.balancer.observe(votes)
         match outcome := self.counter.count(step, votes):
             case StepResult():
                 self._decide(outcome)
             case Rescale():
                 self._rescale(step, keeps_passes=all(vote.stats.has_spare_sums for vote in votes.values()))
+            case Confirm():
+                self.round.start(self._once_more(confirm=outcome.micro_batches), Phase.COMPUTING)
             case Retry():
                 self._retry(outcome)
 
@@ -242,8 +245,13 @@ class CommitProtocol:
         command = self.round.work
         if command.rescale:  # The new scales were made for exactly these gradients.
             raise nondeterminism_error(step)
-        again = m.Work(self.round.next_seq(), self.log.history(), compute=True, rescale=True, evaluate=command.evaluate)
-        self.round.start(replace(again, keeps_passes=keeps_passes), Phase.COMPUTING)
+        again = self._once_more(command.confirm)
+        self.round.start(replace(again, rescale=True, keeps_passes=keeps_passes), Phase.COMPUTING)
+
+    def _once_more(self, confirm: tuple[int, ...]) -> m.Work:
+        """The command for another attempt at the present step, in the same layout."""
+        evaluate = self.round.work.evaluate
+        return m.Work(self.round.next_seq(), self.log.history(), compute=True, evaluate=evaluate, confirm=confirm)
 
     def _decide(self, result: StepResult) -> None:
         """Commits the step, in memory only. The decision travels in the next command, which saves a round trip."""

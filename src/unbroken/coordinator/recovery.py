@@ -16,6 +16,7 @@ from unbroken import events
 from unbroken.checkpoint.records.results import Diverged
 from unbroken.comm import messages as m
 from unbroken.comm.parties import count_parties, majority, party_among
+from unbroken.coordinator import non_finite
 from unbroken.coordinator.balancer import Balancer
 from unbroken.coordinator.blame import Blame, attempts, by_scope, within
 from unbroken.coordinator.catch_up import up_to_date
@@ -37,7 +38,7 @@ from unbroken.coordinator.witnesses import add_witnesses, checks_all, has_stage_
 from unbroken.errors import JobFailed
 from unbroken.numerics.digests import Digests
 from unbroken.plan.costs import Costs
-from unbroken.plan.layout import Layout, balance_quotas, can_run_both_ways
+from unbroken.plan.layout import Layout
 
 _PAUSE_SECONDS = 1.0
 """The wait before the third and later attempts at a step that raises, so that a short outage of all hosts can end."""
@@ -104,22 +105,6 @@ def _swapped(layout: Layout, one: str, other: str) -> Layout:
     places = {one: other, other: one}
     dp_groups = tuple(tuple(places.get(w, w) for w in group) for group in layout.dp_groups)
     return replace(layout, dp_groups=dp_groups, witnesses=())
-
-
-def _without_machine(layout: Layout, stage: int, machine: str) -> Layout | None:
-    """Takes the machine's workers out of one stage. None if the other machines have too few workers to run it."""
-    group, needed = layout.dp_groups[stage], 2 if layout.bidirectional else 1
-    own = [worker for worker in group if m.machine_of(worker) == machine]
-    others = [worker for worker in layout.workers if m.machine_of(worker) != machine and worker not in group]
-    for pair in islice(zip(own, others, strict=False), max(needed - (len(group) - len(own)), 0)):
-        layout = _swapped(layout, *pair)
-    groups, quotas = list(layout.dp_groups), list(layout.quotas)
-    groups[stage] = tuple(worker for worker in groups[stage] if m.machine_of(worker) != machine)
-    size, micro_batches = len(groups[stage]), sum(quotas[stage])
-    if not size or (layout.bidirectional and not can_run_both_ways(micro_batches, size)):
-        return None
-    quotas[stage] = balance_quotas(micro_batches, [1.0] * size, layout.bidirectional)
-    return replace(layout, dp_groups=tuple(groups), quotas=tuple(quotas), witnesses=())
 
 
 def _newcomers_by_stage(layout: Layout, proposal: Layout | None, present: Set[str]) -> list[list[str]]:
@@ -459,36 +444,17 @@ class Recovery:
                 self._wait_for_a_witness(min(unchecked))
                 return None
             layout, repair = first, None
-        if nan := self._nan_to_confirm(state.step + 1):
-            second = self._with_a_second_opinion(nan, layout, reports, state)
-            if second is None and self._expects_another_machine(nan.worker):
+        lone_machine = non_finite.lone_machine(self.blame, state.step + 1)
+        if set(map(m.machine_of, layout.workers)) == {lone_machine}:  # The others may have been left out as slow.
+            everyone = self._balancer.usable(reports.keys() - self._membership.leaving) or layout.workers
+            mixed = self._balancer.plan_as_equals({w: up_to_date(reports[w].state_hashes, state) for w in everyone})
+            machines = set(map(m.machine_of, mixed.workers))
+            if machines == {lone_machine} and non_finite.awaits_another_machine(machines, self._membership):
                 return None
-            if second and second != layout and risk(second).rank <= risk(layout).rank:
-                layout, repair = second, None
+            if machines != {lone_machine} and risk(mixed).rank <= risk(layout).rank:
+                layout, repair = mixed, None
         self.blame.lacks_witness(sorted((lone | alone).difference(layout.workers)), state.step)
         return self._witnessed(layout), repair
-
-    def _nan_to_confirm(self, step: int) -> m.Fault | None:
-        """A step is skipped only once a second machine has got its NaN too."""
-        return self.blame.first_nan(step) if self._profile.skips_nonfinite else None
-
-    def _with_a_second_opinion(
-        self, nan: m.Fault, planned: Layout, reports: Mapping[str, m.Report], state: m.StateHashes
-    ) -> Layout | None:
-        """A layout in which only other machines compute the NaN's layer. None if they lack the workers or memory."""
-        machine, balancer = m.machine_of(nan.worker), self._balancer
-        if set(map(m.machine_of, planned.workers)) == {machine}:  # The others may have been left out as slow.
-            everyone = balancer.usable(reports.keys() - self._membership.leaving) or planned.workers
-            planned = balancer.plan_as_equals({w: up_to_date(reports[w].state_hashes, state) for w in everyone})
-        stage = next(stage for stage in range(len(planned.dp_groups)) if int(nan.call) in planned.layers_of(stage))
-        if machine not in map(m.machine_of, planned.dp_groups[stage]):
-            return planned
-        layout = _without_machine(planned, stage, machine)
-        return layout if layout and balancer.fits(layout) else None
-
-    def _expects_another_machine(self, worker: str) -> bool:
-        absent = self._membership.suspected | self._membership.expected_back()
-        return any(m.machine_of(other) != m.machine_of(worker) for other in absent)
 
     def _witnessed(self, layout: Layout) -> Layout:
         live = self._membership.live
@@ -496,7 +462,7 @@ class Recovery:
 
     def wants_other_pairs(self, step: int) -> bool:
         """Whether `step` is in dispute, and the layout in force would not settle it."""
-        if self._nan_to_confirm(step):
+        if self._profile.skips_nonfinite and self.blame.first_nan(step):
             return True
         ties, layout = self.ties, self._balancer.layout
         if not (layout and ties.are_about(step)):

@@ -5,7 +5,7 @@ the result that the history has. If one fails, the step is computed again. No pa
 """
 
 from collections import Counter
-from collections.abc import Mapping, Set
+from collections.abc import Set
 from dataclasses import dataclass, field
 
 from unbroken import events
@@ -17,21 +17,19 @@ from unbroken.coordinator.disputes import Referee
 from unbroken.coordinator.effects import EffectQueue
 from unbroken.coordinator.evaluations import checked_evaluation
 from unbroken.coordinator.membership import Membership
+from unbroken.coordinator.non_finite import Confirm, NonFiniteSteps, Votes
 from unbroken.coordinator.recovery import Recovery
 from unbroken.coordinator.round import Round
 from unbroken.coordinator.step_log import StepLog
 from unbroken.errors import JobFailed, Refused, UnbrokenError
 from unbroken.numerics.rate_hashes import CarriedRates, RateHashes, earlier_hashes
-from unbroken.numerics.step_result import NonFinite, StepResult, combine_step_stats
+from unbroken.numerics.step_result import StepResult, combine_step_stats
 from unbroken.numerics.tally import Tally, tally
 from unbroken.preflight.profile import JobProfile
-
-Votes = Mapping[str, m.Vote]
 
 _CHANGED_ON_THE_WAY = (
     "tensors between stages were not what their sender computed, or gradients were added or rounded wrongly"
 )
-_IF_FAULTY = "If a resume without its host gets past this step, that host is faulty, and earlier steps may be wrong."
 
 
 @dataclass(frozen=True)
@@ -66,6 +64,10 @@ class VoteCounter:
     _rates: CarriedRates = field(default_factory=CarriedRates)
     _warned_of_range: bool = False
     _warned_of_rates: bool = False
+    _non_finite: NonFiniteSteps = field(init=False)
+
+    def __post_init__(self) -> None:
+        self._non_finite = NonFiniteSteps(self.recovery.blame, self.membership, self.round, self.out)
 
     def check_inputs(self, step: int, votes: Votes, trains: bool) -> Retry | None:
         """Whether all members computed from the same data, rates and tensors. Unless it `trains`, a round evaluates."""
@@ -79,18 +81,27 @@ class VoteCounter:
             return Retry()
         return None if trains else self._check_history(step, votes, None)
 
-    def count(self, step: int, votes: Votes) -> StepResult | Retry | Rescale:
+    def count(self, step: int, votes: Votes) -> StepResult | Retry | Rescale | Confirm:
         """Raises if the run has reported another result for this step, or other learning rates for earlier ones."""
-        if retry := self._check_finite(step, votes):
-            return retry
+        non_finite, may_skip = self._non_finite, self.profile.skips_nonfinite
+        if finding := non_finite.finding(step, votes):
+            return Retry(finding=finding)
+        if non_finite.suspects_a_host(step, votes, may_skip):
+            return self._retry_anew()
         all_stats = [vote.stats for vote in votes.values()]
-        rates_before, may_skip = self._rates_before(step, votes), self._may_skip(step, votes)
+        rates_before = self._rates_before(step, votes)
         try:
             result = combine_step_stats(step, all_stats, self.profile.clip_norm, rates_before, may_skip)
         except JobFailed as not_finite:
             return Retry(failure=not_finite)
         if result is None:
             return Rescale()
+        if result.skipped and non_finite.wants_another_machine(step, votes):
+            return self._retry_anew()
+        if result.skipped and (
+            again := non_finite.confirmation(step, votes, self.profile.order.micro_batches_of(step))
+        ):
+            return again
         if not (result.skipped or self.referee.accepts_sums(step)):
             return Retry()
         self._warn(result, votes)
@@ -145,45 +156,9 @@ class VoteCounter:
         self.recovery.forbid_repair()  # The others' sums have the gradients of the wrong data in them.
         return Retry(outvoted=workers)
 
-    def _check_finite(self, step: int, votes: Votes) -> Retry | None:
-        """A step is tried once more, without the host that had a NaN. If that helps, the host computes wrongly."""
-        blame, origin = self.recovery.blame, self._origin_of_non_finite(votes)
-        first = blame.first_nan(step)
-        if first and all(vote.stats.finite for vote in votes.values()):
-            return Retry(finding=_own_nan(first, votes))
-        if origin and not first and (cause := votes[origin].stats.non_finite):
-            layer = str(self._layer_of(origin, cause))
-            blame.note(m.Fault(origin, "nan", step, self.round.generation, layer, cause.text))
-            warning = f"The first number that is not finite came from worker {origin}. The step is tried once more."
-            self.out.emit(events.Warned(self.out.wall, warning))
-            self.recovery.forbid_repair()
-            return Retry()
-        if origin and first and m.host_of(origin) == m.host_of(first.worker):
-            self.out.emit(events.Warned(self.out.wall, f"It came from worker {origin} this time. {_IF_FAULTY}"))
-        return None
-
-    def _origin_of_non_finite(self, votes: Votes) -> str | None:
-        """The worker that first got a number that is not finite. None in a run of one host, where no retry helps."""
-        if all(vote.stats.finite for vote in votes.values()) or len(set(map(m.host_of, self.membership.live))) == 1:
-            return None
-        causes = [(vote.stats.non_finite, worker) for worker, vote in votes.items() if vote.stats.non_finite]
-        return min(causes)[1] if causes else None
-
-    def _layer_of(self, origin: str, cause: NonFinite) -> int:
-        """The one of this worker's layers that is nearest to the cause. The order runs up the layers and back down."""
-        layout, layers = self.balancer.layout, len(self.profile.layers)
-        assert layout is not None
-        depth = layers - abs(layers - cause.compute_order)
-        return min(layout.layers_of(layout.stage_of(origin)), key=lambda layer: abs(layer - depth))
-
-    def _may_skip(self, step: int, votes: Votes) -> bool:
-        """With several machines, a NaN that only one of them has computed may be its fault, and is never skipped."""
-        if not self.profile.skips_nonfinite:
-            return False
-        first, origin = self.recovery.blame.first_nan(step), self._origin_of_non_finite(votes)
-        if not (first and origin) or len(set(map(m.machine_of, self.membership.live))) == 1:
-            return True
-        return m.machine_of(origin) != m.machine_of(first.worker)
+    def _retry_anew(self) -> Retry:
+        self.recovery.forbid_repair()
+        return Retry()
 
     def _rates_before(self, step: int, votes: Votes) -> int:
         """The running hash of the learning rates before `step`. Raises if the run has trained with other rates."""
@@ -217,17 +192,3 @@ def _ends_of_bad_links(votes: Votes) -> set[str]:
         totals.update(own)
     ends = {worker for worker, own in checksums.items() if any(totals[link] % 2**64 for link in own)}
     return ends or {worker for worker, own in checksums.items() if votes[worker].checksums != m.LinkChecksums.of(own)}
-
-
-def _own_nan(fault: m.Fault, votes: Votes) -> m.Finding:
-    """The finding for a NaN that a second attempt did not get. Its machine is singled out if that had no part in it."""
-    machine = m.machine_of(fault.worker)
-    found = f"worker {fault.worker} got a number that is not finite at step {fault.step}, in {fault.summary}"
-    if machine not in map(m.machine_of, votes):
-        message = (
-            f"{found}, but other machines did not. So {machine} computes wrongly, or the job is not deterministic."
-        )
-        return m.Finding(message, fault.step, fault.step, culprit=machine)
-    advice = "Its host is faulty, or the job is not deterministic. Remove the host, or fix the job."
-    message = f"{found}, but a second attempt at that step did not. {advice}"
-    return m.Finding(message, fault.step, fault.step, machines=(machine,))

@@ -22,6 +22,8 @@ class NonFinite(msgspec.Struct, frozen=True, order=True):
 
     compute_order: int
     text: str
+    micro_batch: int = -1
+    """The worker's first micro-batch whose loss or gradient is not finite, or -1 if it has none."""
 
 
 class StepStats(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -1,6 +1,7 @@
 """`--checks all`: before a worker votes, another machine's checker repeats every pass that the worker has computed.
 
 The step's checksums cover the sums. The coordinator sees to it that two machines apply and hash each update.
+Before a step is skipped, the passes of one micro-batch are repeated in this way: see coordinator/non_finite.py.
 """
 
 from collections import defaultdict
@@ -22,11 +23,13 @@ def confirm_all_passes(
     """
     samples: dict[int, list[tuple[Sample, Named]]] = defaultdict(list)
     for (layer, micro_batch), recording in sampler.recordings.items():
+        if sampler.only and not recording.complete:  # A sparse gradient between two layers cannot be sent.
+            continue
         assert recording.complete, "a worker runs the backward pass of each forward pass that it has kept"
         samples[layer].append((checks.pass_sample(replica, layer, micro_batch, recording), recording.tensors))
     others = [worker for worker in workers if machine_of(worker) != machine_of(me)]
     turns = count(workers.index(me))
-    for layer, own in samples.items():
+    for layer, own in samples.items() if others else ():
         while not checks.confirm(own, replica, layer, generation, _one_on_each_machine(others, next(turns))):
             pass
 

@@ -81,6 +81,7 @@ class Compute(Task):
     train: bool = True
     disputed: m.Disputed | None = None
     keeps_passes: bool = False
+    confirm: tuple[int, ...] = ()
 
 
 @dataclass(frozen=True, eq=False)
@@ -375,7 +376,7 @@ class WorkerProtocol:
                     tasks.append(SendUpdates(seq, command.learners))
                 if (train := command.compute) or command.evaluate:
                     what = command.rescale, command.quotas, command.evaluate, train, command.disputed
-                    tasks.append(Compute(seq, *what, command.keeps_passes))
+                    tasks.append(Compute(seq, *what, command.keeps_passes, command.confirm))
                 return tasks
             case m.Learn():
                 self._prepared = None
