@@ -17,6 +17,7 @@ from unbroken.device.host import overwrite
 from unbroken.device.interface import Device, default_device
 from unbroken.numerics import fixed_point
 from unbroken.numerics.after_step import AfterStep
+from unbroken.numerics.constants import Constants
 from unbroken.numerics.digests import NOTES, Digests, combine, state_hash
 from unbroken.numerics.extra_state import ExtraState
 from unbroken.numerics.state import EXTRA, State, hashing, read_json, storable, write_json
@@ -76,6 +77,7 @@ class LayerState:
     """How many layers contribute to its gradient."""
     extra_state: ExtraState | None = None
     after_step: AfterStep | None = None
+    unsaved: Constants | None = None
     sums: list[Trainable] = field(default_factory=list)
     """Those of `after_step`. They are summed with the `trainables`, but no optimizer has them."""
     device: Device = field(default_factory=default_device)

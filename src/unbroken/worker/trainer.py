@@ -257,6 +257,7 @@ class Trainer:
         losses, checksums, batches, metrics = stage.evaluate(task.seq, task.disputed)
         data = self.data.report(task.disputed.files if task.disputed else ())
         self.replica.verify()
+        self.replica.verify_constants()
         self.spot_checks.files = self.data.pins_for_samples()
         self.spot_checks.submit_evaluation(self.replica, task.seq.generation, stage.peers, stage.layout)
         stats = StepStats({}, {}, {}, fits=True, finite=True, non_finite=None)
