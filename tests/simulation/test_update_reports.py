@@ -12,7 +12,9 @@ from tests.simulation.world import DEADLINE
 from unbroken import events
 from unbroken.checkpoint import catalog
 from unbroken.comm.settings import Cadence
+from unbroken.numerics.step_result import StepResult
 from unbroken.plan.layout import LayoutConfig
+from unbroken.worker.replica import Replica
 
 _STEPS = 8
 
@@ -62,3 +64,34 @@ def test_nor_is_it_if_the_run_then_stops_without_a_coordinator(seed: int, monkey
     script.until(lambda: catalog.saved_steps(script.run.storage.files) == [3])
     script.wait(DEADLINE)
     assert calls == Counter(product(range(1, 4), script.run.profile.layer_states()))
+
+
+@pytest.mark.parametrize("seed", JITTERS)
+@pytest.mark.parametrize("fault", ["a flipped bit", "a wrong update"])
+def test_the_last_call_for_a_step_has_the_agreed_weights_although_its_replica_is_corrupt(
+    seed: int, fault: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def report_update(model: arithmetic.Model, step: int, names: Collection[str]) -> None:
+        shown.update({(step, name): model.layer_states[name].digests() for name in names})
+
+    def apply(replica: Replica, step: arithmetic.Step, result: StepResult) -> None:
+        if replica is first.trainer.replica and step.number == 5 and not struck:
+            struck.append(first)
+            if fault == "a flipped bit":
+                first.trainer.flip()
+            else:
+                first.trainer.miscomputes = True
+        real(replica, step, result)
+
+    shown, struck, real = dict[tuple[int, str], object](), [], Replica.apply
+    monkeypatch.setattr(arithmetic.Model, "report_update", report_update)
+    shape = arithmetic.Shape(4, False, 6)
+    script = Script(scenario((0, 1, 1, 1), shape, LayoutConfig(1, 1), cadence=Cadence(4), steps=_STEPS), seed)
+    script.declare("flip_bit", "miscompute")
+    script.until_event(events.Stepped, step=2)
+    first = script.dp_groups()[0][0]
+    monkeypatch.setattr(Replica, "apply", apply)
+    script.finish()
+    expected = arithmetic.reference(shape)
+    assert struck and not script.events(events.Restored)
+    assert shown == {(step, name): one for step in range(1, _STEPS + 1) for name, one in expected[step].digests.items()}

@@ -387,6 +387,8 @@ class Assign(_Message, frozen=True):
     """
     sites: dict[str, str] = {}
     """The `--site` of each worker that has one."""
+    emptied: tuple[str, ...] = ()
+    """The workers of the last layout that have dropped their state. Their calls of `after_update` do not count."""
 
 
 class Learner(msgspec.Struct, frozen=True):

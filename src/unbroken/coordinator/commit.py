@@ -628,7 +628,8 @@ class CommitProtocol:
                 return self.quiesce()
             transfers = forecast.transfers
         self.round.members = {*layout.workers, *(transfer.sender for transfer in transfers)}
-        left_out = set(previous.workers if previous else ()) - set(layout.workers)
+        earlier_workers = previous.workers if previous else ()
+        left_out = set(earlier_workers) - set(layout.workers)
         self.recovery.loops.began_loading(self.round.generation)
         self.open_checks.left(left_out, state.step)
         if previous is None:
@@ -643,6 +644,7 @@ class CommitProtocol:
             crowding=max(newcomers.values(), default=0),
             head_start=held is not None and (forecast is not None or self._allows_head_start(layout)),
             absent=self.membership.absent(),
+            emptied=tuple(w for w in earlier_workers if w in reports and not reports[w].state_hashes.digests),
             open_checks=self.open_checks.current(),
             blame=self.recovery.blame.record(self.out.wall),
         )

@@ -322,7 +322,8 @@ class Trainer:
             replica.verify()  # A pause can be long, and a bit that flipped in it would be blamed on the receivers.
         if held.step == command.step:
             senders = (transfer.sender for transfer in command.transfers)
-            replica.report_update(command.addresses, {*command.layout.workers, *senders})
+            asked = {*command.layout.workers, *senders}.difference(command.emptied)
+            replica.report_update(command.addresses.keys() - command.emptied, asked)
         self.earlier_state.release_memory()
         loader = LayoutLoader(command, replica, transport, self.settings.memory)
         if held.step != command.step or held.digests.keys() != set(replica.profile.layer_states(loader.layers)):

@@ -16,7 +16,7 @@ class UpdateReports:
     def take_due(self, alive: Container[str], asked: Container[str]) -> list[str]:
         """The layer states that this worker must show now. All the `asked` workers decide that at the same time.
 
-        Nobody knows whether a first replica that is not `alive` had made its call, so the next one repeats it.
+        A first replica that is not `alive` with its state may have made no call, or a wrong one. The next repeats it.
         """
         due = [
             name
