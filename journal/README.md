@@ -26,6 +26,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [unpinned.md](unpinned.md) | Data that cannot be pinned, and a start that cannot compare, are refused unless the job declares it. |
 | [one-arithmetic.md](one-arithmetic.md) | Only the newest arithmetic is kept. An older run resumes with its bits, or goes on as a fork. |
 | [own-names.md](own-names.md) | A recipe gets the names of the uncut model, and checkpoints keep theirs. |
+| [state-not-bytecode.md](state-not-bytecode.md) | A cut module's layers compare state around each call, and pass on what a later branch can reach. |
 | [whole-modules.md](whole-modules.md) | An ordinary module is cut by replaying its own `forward` from a log, and its routers can count. |
 | [whole-sources.md](whole-sources.md) | A pretrained model gets every tensor of its source, or is refused. |
 | [huggingface.md](huggingface.md) | Each layer of a Hugging Face decoder runs its part of the model's own `forward`. |

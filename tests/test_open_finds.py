@@ -81,11 +81,8 @@ def test_an_array_that_changes_in_a_few_places_gives_its_weights_or_is_refused()
         assert torch.equal(state["blocks.0.table"], build().state_dict()["blocks.0.table"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/late-padding-stops-a-module.md")
 def test_a_model_with_two_kinds_of_mask_takes_a_later_batch_with_padding(tmp_path: Path) -> None:
-    run = unbroken("reference", ROOT / "tests/jobs/late_padding.py", "--dir", tmp_path, "--json", status=None)
-    if run.process.returncode and "no layer has passed on" not in run.errors:
-        pytest.fail(run.errors)
+    run = unbroken("reference", ROOT / "tests/jobs/late_padding.py", "--dir", tmp_path, "--json")
     assert len(run.all("step")) == 3
 
 

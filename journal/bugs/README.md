@@ -167,6 +167,7 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 
 | bug | status |
 |---|---|
+| [A `model` trained differently from the module, on a branch that the first micro-batch skipped](late-branches-train-another-model.md) | fixed |
 | [A block that first uses another layer's weight after step 1, and only to choose, chooses wrongly](late-choice-by-a-stand-in.md) | fixed |
 | [With any `unchecked` name, a count that has no name of its own gets no trial](unchecked-hides-other-counts.md) | fixed |
 | [A builder that reuses a NumPy array can get other initial weights](reused-array-gives-other-weights.md) | fixed |
@@ -565,7 +566,7 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 | [Hosts that started one after another all connected to the coordinator](trickling-crowd-is-not-seen.md) | fixed |
 | [A run went back to step 0 without a `restored` event](return-to-step-0-is-not-reported.md) | fixed |
 | [`unbroken stop` missed a host that was starting, frozen or cut off](stop-misses-a-starting-host.md) | fixed |
-| [Gemma 3 and ModernBERT, as a `model`, stop at the first batch with padding](late-padding-stops-a-module.md) | **open** |
+| [Gemma 3 and ModernBERT, as a `model`, stop at the first batch with padding](late-padding-stops-a-module.md) | fixed |
 | [A count for a log is refused if it shares a dictionary with a setting](count-among-settings-is-refused.md) | **open** |
 | [A `collate` with its own generator was refused with a false cause](own-generator-in-collate-blames-a-layer.md) | fixed |
 | [A copy in spare memory took a worker past `--memory` at a hand-over](copy-in-memory-exceeds-the-limit.md) | fixed |

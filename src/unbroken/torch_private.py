@@ -225,6 +225,8 @@ def wrapping_truncated_normal(wrapper: Callable[..., Tensor]) -> Iterator[None]:
         nn.init._no_grad_trunc_normal_ = usual
 
 
+TABLES = "_parameters", "_modules", "_buffers"
+"""The attributes in which a module keeps what it has registered."""
 CALL_OVERRIDE = "_compiled_call_impl"
 """If a module has this attribute, a call of the module calls that instead, and runs none of the module's hooks."""
 
@@ -262,6 +264,10 @@ def has_backward_hooks(module: nn.Module) -> bool:
     return bool(module._backward_hooks or module._backward_pre_hooks)
 
 
+def _has_gradient(arguments: Sequence[Any]) -> bool:
+    return any(isinstance(one, Tensor) and one.requires_grad for one in arguments)
+
+
 @contextmanager
 def replacing_checkpoints(replacement: Callable[[], AbstractContextManager[None] | None]) -> Iterator[None]:
     """`torch.utils.checkpoint` only calls its function, within what `replacement` returns, unless that is None."""
@@ -271,7 +277,8 @@ def replacing_checkpoints(replacement: Callable[[], AbstractContextManager[None]
     def reentrant(function: Callable[..., Any], preserve: bool, *arguments: Any) -> Any:
         if (context := replacement()) is None:
             return usual[0].apply(function, preserve, *arguments)
-        with context:
+        # As PyTorch's does, which gives no gradient to anything within it unless an argument needs one.
+        with context, nullcontext() if _has_gradient(arguments) else torch.no_grad():
             return function(*arguments)
 
     def around(context: AbstractContextManager[None]) -> Iterator[None]:

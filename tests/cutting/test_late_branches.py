@@ -1,17 +1,27 @@
 """What `forward` first does after step 1 has had no comparison in the preflight. It is right, or stops the run."""
 
 from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+from types import SimpleNamespace
 
 import pytest
 import torch
 from torch import Tensor
 
+from tests.cutting.test_ordinary import assert_follows_its_plain_loop
 from tests.cutting.test_refusals import job_with
 from tests.cutting.test_styles import cut, initial_state, plain_loop, whole_model
+from tests.jobs import late_modules
 from tests.jobs.modules import WIDTH, Base, Block
 from tests.support import inprocess
 from unbroken import current_step
 from unbroken.errors import UnbrokenError
+
+
+@pytest.mark.parametrize("name", late_modules.MODELS)
+def test_a_module_with_a_late_branch_follows_its_own_plain_loop(name: str) -> None:
+    assert_follows_its_plain_loop(late_modules.job(name))
 
 
 class OwnGenerator(Base):
@@ -60,15 +70,20 @@ def scripted(x: Tensor) -> Tensor:
     return x > 0
 
 
+@pytest.mark.parametrize("late", [scripted, torch.vmap(lambda row: row > 0)], ids=["script", "vmap"])
+def test_an_unseen_use_of_a_tensor_that_is_no_longer_needed_stops_the_run(late: Callable[[Tensor], Tensor]) -> None:
+    job = cut(job_with(doing(lambda x: late(x + 1))))
+    with pytest.raises(UnbrokenError, match="through TorchScript"):
+        inprocess.train(job)
+
+
 @pytest.mark.parametrize(
     ("late", "reason"),
     [
-        (scripted, "through TorchScript"),
-        (torch.vmap(lambda row: row > 0), "through TorchScript"),
         (lambda x: torch.nn.init.kaiming_uniform_(torch.empty(2, 2)).sum(), "in a way that cannot be seen"),
         (lambda x: torch.manual_seed(0) and torch.rand(()), "seeds a global generator"),
     ],
-    ids=["script", "vmap", "draw", "seed"],
+    ids=["draw", "seed"],
 )
 def test_what_later_layers_cannot_repeat_stops_the_run(late: Callable[[Tensor], Tensor], reason: str) -> None:
     job = cut(job_with(doing(late)))
@@ -109,4 +124,90 @@ class SharesARouter(Base):
 def test_a_block_cannot_choose_by_the_stand_in_of_another_layer_s_weight() -> None:
     job = cut(job_with(SharesARouter))
     with pytest.raises(UnbrokenError, match=r"uses router\.\w+ in a block"):
+        inprocess.train(job)
+
+
+class Restores(Base):
+    """The second block is to get the first one's masks."""
+
+    def body(self, x: Tensor) -> Tensor:
+        x, state = x + 1, torch.get_rng_state()
+        x = self.blocks[0](x)
+        if current_step() > 1:
+            torch.set_rng_state(state)
+        return self.blocks[2](self.blocks[1](x))
+
+
+class SetsAFactorLate(Base):
+    def body(self, x: Tensor) -> Tensor:
+        factor = 1.0
+        x.register_hook(lambda gradient: gradient * factor)
+        x = super().body(x)
+        factor = 0.5 if current_step() > 1 else factor
+        return x
+
+
+class SwitchesForGood(late_modules.Prepares):
+    def forward(self, tokens: Tensor) -> Tensor:
+        if len(tokens) == 1 and current_step() == 2:  # The preflight tries every step, but not on every batch.
+            self.blocks[0].is_on = False
+        return Base.forward(self, tokens)
+
+
+class ChangesANumberForGood(Base):
+    scale = 1.0
+
+    def body(self, x: Tensor) -> Tensor:
+        if len(x) == 1 and current_step() == 2:
+            self.scale = 0.5
+        return super().body(x * self.scale)
+
+
+class KeepsAScale(Base):
+    class Inner(Block):
+        scale = 1.0
+
+        def forward(self, x: Tensor) -> Tensor:
+            if len(x) == 1 and current_step() == 2:
+                self.shared.scale = x.detach().std()
+            return super().forward(x / self.shared.scale)
+
+    def __init__(self) -> None:
+        super().__init__(self.Inner)
+        shared = SimpleNamespace(scale=1.0)
+        for block in self.blocks:
+            block.shared = shared
+
+
+class Swallows(Base):
+    class Inner(Block):
+        def forward(self, x: Tensor) -> Tensor:
+            self.size = x.std().item()
+            return super().forward(x)
+
+    def __init__(self) -> None:
+        super().__init__(self.Inner)
+
+    def body(self, x: Tensor) -> Tensor:
+        x = super().body(x)
+        with suppress(Exception):
+            return x / self.blocks[0].size if current_step() > 1 else x
+        return x
+
+
+@pytest.mark.parametrize(
+    ("model", "reason"),
+    [
+        (Restores, "restores its state"),
+        (SetsAFactorLate, "after a cut it changes `factor`"),
+        (partial(SwitchesForGood, ""), "leaves blocks.0.is_on changed for later passes"),
+        (ChangesANumberForGood, "not by what a module or an earlier pass has left behind"),
+        (KeepsAScale, "reads blocks.0.shared.scale, which an earlier pass has left"),
+        (Swallows, "attribute blocks.0.size, which only another layer has set"),
+    ],
+    ids=["generator", "hook", "switch", "number", "scale", "except"],
+)
+def test_what_no_log_can_carry_stops_the_run(model: Callable[[], Base], reason: str) -> None:
+    job = cut(job_with(model))
+    with pytest.raises(UnbrokenError, match=reason):
         inprocess.train(job)

@@ -34,12 +34,6 @@ class LayerDrop(Base):
         return x
 
 
-class ThroughNumPy(Base):
-    def body(self, x: Tensor) -> Tensor:
-        scale = numpy.abs(x.detach().numpy()).mean()  # ThroughNumPy
-        return super().body(x) / float(scale)
-
-
 class LeavesAGlobal(Base):
     class Inner(Block):
         def forward(self, x: Tensor) -> Any:
@@ -72,15 +66,6 @@ class LeavesALoss(Base):
         return super().body(x) + sum(LOSSES)
 
 
-class HooksForAWhile(Base):
-    def body(self, x: Tensor) -> Tensor:
-        found: list[Tensor] = []
-        if current_step() == 1:
-            return super().body(x)
-        with self.blocks[0].register_forward_hook(lambda _, __, output: found.append(output)):
-            return super().body(x) + sum(found)
-
-
 class Differentiates(Base):
     def body(self, x: Tensor) -> Tensor:
         y = super().body(x)
@@ -90,14 +75,14 @@ class Differentiates(Base):
 class OtherObject(Base):
     class Inner(Block):
         def forward(self, x: Tensor) -> Any:
-            return torch.distributions.Normal(super().forward(x), 1.0)
+            return iter([super().forward(x)])
 
     def __init__(self) -> None:
         super().__init__(self.Inner)
 
     def body(self, x: Tensor) -> Tensor:
         for block in self.blocks:
-            x = block(x).mean  # OtherObject
+            x = next(block(x))  # OtherObject
         return x
 
 
@@ -105,7 +90,6 @@ class OtherObject(Base):
     ("model", "reason"),
     [
         (LayerDrop, "generator of Python"),
-        (ThroughNumPy, "type ndarray"),
         (Differentiates, "gradient through several blocks"),
         (OtherObject, "left in another object"),
     ],
@@ -115,9 +99,8 @@ def test_a_forward_that_cannot_be_cut(model: type[nn.Module], reason: str) -> No
         cut(job_with(model))
 
 
-@pytest.mark.parametrize("model", [LeavesALoss, HooksForAWhile])
-def test_a_later_loss_that_no_other_layer_would_get_stops_the_run(model: type[nn.Module]) -> None:
-    job = cut(job_with(model))
+def test_a_later_loss_that_no_other_layer_would_get_stops_the_run() -> None:
+    job = cut(job_with(LeavesALoss))
     with pytest.raises(Refused, match=r"blocks\.0 leaves a tensor with a gradient"):
         inprocess.train(job)
 
@@ -192,29 +175,6 @@ def test_a_count_that_forward_does_not_read_may_be_in_a_global() -> None:
         STATS["calls"] += 1
 
     inprocess.train(cut(job_with(lambda: leaving_a_number(count, lambda: STATS["scale"]))))
-
-
-def test_a_later_branch_that_reads_an_attribute_stops_the_run() -> None:
-    class Late(Base):
-        def __init__(self) -> None:
-            super().__init__(modules.LateLosses.Inner)
-
-        def body(self, x: Tensor) -> Tensor:
-            y = super().body(x)
-            return y + self.blocks[0].aux if current_step() > 2 and torch.is_tensor(self.blocks[0].aux) else y
-
-    with pytest.raises(Refused, match=r"(?s)attribute blocks.0.aux, which only another layer has set.*torch.is_tensor"):
-        inprocess.train(cut(job_with(Late)))
-
-
-def test_a_later_branch_that_needs_more_stops_the_run() -> None:
-    class Late(Base):
-        def body(self, x: Tensor) -> Tensor:
-            y = super().body(x)
-            return y + x if current_step() > 2 else y
-
-    with pytest.raises(Refused, match=r"(?s)no layer has passed on.*return y \+ x"):
-        inprocess.train(cut(job_with(Late)))
 
 
 def test_a_forward_that_replaces_a_buffer_of_the_model_is_refused() -> None:

@@ -1,8 +1,7 @@
-"""Modules in many styles train as their own plain loops do."""
+"""Cuts a job's module in this process, and trains the untouched module in a plain loop."""
 
 import gc
 
-import pytest
 import torch
 from torch import nn
 from torch.utils.data import default_collate
@@ -65,9 +64,3 @@ def plain_loop(job: Job, model: nn.Module) -> list[tuple[float, float]]:
                 module.after_step()
                 module.counts.zero_(), module.score_sums.zero_()
     return curve
-
-
-@pytest.mark.parametrize(("name", "is_plain"), [("nanogpt", True), ("llama", True), ("vit", True), ("switched", False)])
-def test_a_plain_block_needs_no_replay(name: str, is_plain: bool) -> None:
-    outline = find_outline(empty_model(modules.job(name)))
-    assert [layer.may_skip_replay for layer in outline.layers[1:-1]] == [is_plain] * modules.DEPTH

@@ -7,7 +7,9 @@
     hollow.py, deferred.py   build the model without memory, and give one layer's weights their initial values
     calls.py, values.py      see the calls in `forward`, and describe their results
     trial.py, finding.py     find the cuts in the preflight, and compare the layers with the whole model
-    piece.py, replay.py      are a layer and its pass, with attributes.py and shortcut.py
+    piece.py, replay.py      are a layer and its pass. passing.py chooses what it passes on
+    reach.py, changes.py     see what a pass changes in objects, and log, hide or undo it, by the trial's roles.py
+    generators.py            refuses a generator's state that crosses a cut
 
 Start with replay.py.
 """

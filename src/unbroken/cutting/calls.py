@@ -4,29 +4,27 @@ A call is an operation of PyTorch, an `autograd.Function`, or the call of a modu
 as the making of a causal mask, needs nothing from another layer, so every layer computes it for itself.
 """
 
-import itertools
-import json
+import zlib
 from collections import Counter
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 from dataclasses import dataclass, field
-from functools import cache
+from functools import cache, partial
 from typing import Any
 
 import torch
 from torch import Tensor, nn
 from torch.overrides import TorchFunctionMode
 
-from unbroken.cutting.attributes import containers_in
+from unbroken.accumulating import accumulate, collector
 from unbroken.cutting.building import places_of_tensors
-from unbroken.cutting.shell import Place, place, run_forward
-from unbroken.cutting.values import Values, needs_only_a_form, tensors_in
+from unbroken.cutting.generators import state_of
+from unbroken.cutting.shell import Place, run_forward
+from unbroken.cutting.values import Values, names_for, needs_only_a_form, tensors_in, whole_of
 from unbroken.numerics.after_step import has_after_step
 from unbroken.torch_private import (
-    base_of,
     replacing_checkpoints,
     version_of,
-    without_modes,
     without_top_mode,
     wrapping_autograd_functions,
 )
@@ -44,6 +42,8 @@ class Anatomy:
 
     def __init__(self, model: nn.Module, blocks: Sequence[str]) -> None:
         self.model = model
+        self.is_training = True
+        """False in an evaluation. A builder may leave the model itself in eval mode for training."""
         self.tensors: dict[str, Tensor] = {}
         """The parameters, buffers and constant tensors, each by its first path."""
         self.paths: dict[int, str] = {}
@@ -94,65 +94,33 @@ class Call:
     """The tensors among the arguments whose values it needs."""
     is_unit: bool = False
     is_checkpointed: bool = False
-    left: Sequence[str] = ()
-    """See `Outline.left`."""
-    containers: list[tuple[Any, list[int]]] = field(default_factory=list)
+    runs_the_job_s_code: bool = False
+    """If so, it may change more than its operands."""
     versions: list[int] = field(default_factory=list)
 
     def begin(self) -> None:
         """Notes what it could change in place."""
         self.versions = list(map(version_of, self.operands))
-        self.containers = [(one, _contents(one)) for one in self.mutable_arguments()]
 
-    def mutable_arguments(self) -> list[Any]:
-        return containers_in((*self.args, *self.kwargs.values())) if self.is_unit else []
+    def numbers(self) -> str:
+        """A hash of those among its arguments. All layers must agree on them."""
+        given = [one for one in (*self.args, *self.kwargs.values()) if type(one) in (bool, int, float)]
+        return f"={zlib.crc32(repr(given).encode()):x}" if given else "="
 
     def generators(self) -> list[torch.Generator]:
         """Those that `forward` has made for itself."""
         given = (*self.args, *self.kwargs.values())
         return [one for one in given if type(one) is torch.Generator and one is not torch.default_generator]
 
-    def entry(self, result: Any, key: str, values: Values, model: nn.Module) -> str:
-        """The call's entry in the log: its result, and all else that it has changed. Its new values get names."""
-        names, changed = names_for(key), list[int]()
+    def outcome(self, result: Any, key: str, values: Values) -> list[Any]:
+        """For the log: the operands that it has changed, its result, and its generators. New values get names."""
+        changed = []
         for number, (operand, version) in enumerate(zip(self.operands, self.versions, strict=True)):
             if version_of(operand) != version and values.name_of(operand) is None:
                 values.add(f"{key}/argument {number}", whole_of(operand))
                 changed.append(number)
-        form = values.describe(result, names, self.operands)
-        containers = [
-            [number, values.describe(container, names, self.operands)]
-            for number, (container, before) in enumerate(self.containers)
-            if _contents(container) != before
-        ]
-        left = [
-            values.describe(getattr(*place(model, path), None), names_for(f"{key}/{path}"), self.operands)
-            for path in self.left
-        ]
-        return json.dumps([self.name, changed, form, containers, left, *map(state_of, self.generators())])
-
-
-def state_of(generator: torch.Generator) -> str:
-    with without_modes():
-        return generator.get_state().numpy().tobytes().hex()
-
-
-def set_state(generator: torch.Generator, state: str) -> None:
-    with without_modes():
-        generator.set_state(torch.frombuffer(bytearray.fromhex(state), dtype=torch.uint8))
-
-
-def names_for(key: str) -> Iterator[str]:
-    return (f"{key}/{number}" for number in itertools.count())
-
-
-def whole_of(tensor: Tensor) -> Tensor:
-    base = base_of(tensor)
-    return tensor if base is None else base
-
-
-def _contents(container: Any) -> list[int]:
-    return list(map(id, container.values() if isinstance(container, dict) else container))
+        form = values.describe(result, names_for(key), self.operands)
+        return [changed, form, list(map(state_of, self.generators()))]
 
 
 class Observer(TorchFunctionMode):
@@ -160,10 +128,10 @@ class Observer(TorchFunctionMode):
 
     sees_into_units = False
 
-    def __init__(self, anatomy: Anatomy, units: Mapping[str, nn.Module], left: Mapping[str, Sequence[str]]) -> None:
+    def __init__(self, anatomy: Anatomy, units: Mapping[str, nn.Module]) -> None:
         super().__init__()
         self.anatomy, self.values = anatomy, Values(anatomy.tensors, anatomy.paths)
-        self._units, self._left = units, left
+        self._units = units
         self._is_in_a_call, self._checkpoints = False, 0
 
     def on_call(self, call: Call) -> Any:
@@ -184,8 +152,24 @@ class Observer(TorchFunctionMode):
 
     def run_model(self, args: Sequence[Any], kwargs: Mapping[str, Any]) -> Any:
         # A checkpoint would call other layers' modules in the backward pass, so each unit gets its own instead.
-        with replacing_checkpoints(self._for_checkpoint), wrapping_autograd_functions(self._on_function), self:
-            return run_forward(self.anatomy.model, self._units, self._on_unit, args, kwargs)
+        token = collector.set(partial(self._on_accumulate, collector.get()))
+        try:
+            with replacing_checkpoints(self._for_checkpoint), wrapping_autograd_functions(self._on_function), self:
+                return run_forward(self.anatomy.model, self._units, self._on_unit, args, kwargs)
+        finally:
+            collector.reset(token)
+
+    def _on_accumulate(self, usual: Any, buffer: Tensor, values: Tensor | float) -> None:
+        """It is one call, since only the layer that has the buffer runs the same code for it as the trial."""
+
+        def add(buffer: Tensor, values: Tensor | float) -> None:
+            token = collector.set(usual)
+            try:
+                accumulate(buffer, values)
+            finally:
+                collector.reset(token)
+
+        self._on_function("accumulate", add, buffer, values)
 
     def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         kwargs, name = kwargs or {}, _name_of(func)
@@ -209,7 +193,8 @@ class Observer(TorchFunctionMode):
         self._is_in_a_call = True
         try:
             with self._unseen():
-                return self.on_call(Call(name, apply, args, kwargs, tensors_in((args, kwargs))))
+                operands = tensors_in((args, kwargs))
+                return self.on_call(Call(name, apply, args, kwargs, operands, runs_the_job_s_code=True))
         finally:
             self._is_in_a_call = False
 
@@ -227,8 +212,8 @@ class Observer(TorchFunctionMode):
         self._is_in_a_call = True
         try:
             with self._unseen():
-                operands, left = tensors_in((args, kwargs)), self._left.get(path, ())
-                return self.on_call(Call(path, module, args, kwargs, operands, True, self._checkpoints > 0, left))
+                operands = tensors_in((args, kwargs))
+                return self.on_call(Call(path, module, args, kwargs, operands, True, self._checkpoints > 0, True))
         finally:
             self._is_in_a_call = False
 

@@ -24,7 +24,8 @@ from unbroken.cutting.outline import Outline
 from unbroken.cutting.piece import Piece, attributes_of
 from unbroken.cutting.replay import AnotherBranch
 from unbroken.cutting.shell import ancestors, cannot_cut, line_in, uses_of_parameters
-from unbroken.cutting.trial import Trial, hashes_of
+from unbroken.cutting.trial import Trial
+from unbroken.cutting.values import hashes_of
 from unbroken.device.arithmetic import LAST_UNCOMPARED
 from unbroken.errors import Refused, UnbrokenError
 from unbroken.job import Job
@@ -133,9 +134,9 @@ def _find_outline(model: Model) -> Outline:
     anatomy = Anatomy(hollow.model, blocks)
 
     def run_trial() -> Trial:
-        trial, inputs = Trial(hollow, anatomy, blocks, partial(_seed, model)), _first_inputs(model)
+        trial, batch = Trial(hollow, anatomy, blocks, partial(_seed, model)), load_batch(model, model.order, 1, 0)
         with model.calls(f"the forward pass of {type(hollow.model).__name__}", "at step 1"):
-            model.in_precision(trial.run)(inputs)
+            model.in_precision(trial.run)(batch.inputs, lambda output: job.loss(output, batch.target))
         return trial
 
     trial = run_trial()
@@ -233,25 +234,16 @@ class _Comparison:
         self._numbers = {key: number for number, (_, key) in enumerate(trial.keys(outline))}
         self._number = 0
         """Of the call that is due."""
-        self._kind = ""
-        """Of the latest layer."""
 
     def run(self) -> Outline:
         """Returns the outline with what only the layers can tell."""
         layers, log = list(self._outline.layers), ()
         inputs: Sequence[Any] = ()
         for index, layer in enumerate(layers):
-            first = self._number
-            try:
-                inputs = self._run_twice(self._outline, index, inputs, first)
-            except Refused:
-                layers[index] = replace(layer, may_skip_replay=False)
-                inputs = self._run_twice(replace(self._outline, layers=tuple(layers)), index, inputs, first)
+            inputs = self._run_twice(self._outline, index, inputs, self._number)
             if index < len(layers) - 1:
                 log, names = read_json(inputs[-1])
-                layers[index] = replace(
-                    layers[index], usual=(len(log), tuple(names)), kind=self._kind, may_skip_replay=bool(self._kind)
-                )
+                layers[index] = replace(layer, usual=(len(log), tuple(names)))
         return replace(self._outline, layers=tuple(layers), usual_log=tuple(log))
 
     def _run_twice(self, outline: Outline, index: int, inputs: Sequence[Any], first: int) -> Any:
@@ -267,7 +259,6 @@ class _Comparison:
             is_last = index == len(outline.layers) - 1
             if is_last and (self._number != len(self._calls) - 1 or hashes_of(outputs) != self._calls[-1].results):
                 raise self._differs()
-        self._kind = "".join(shortcut.kind() for shortcut in piece.shortcuts.known.values())
         return () if is_last else tree_map_only(Tensor, lambda t: t.detach().requires_grad_(t.requires_grad), outputs)
 
     def _forward(self, piece: Callable[..., Any], inputs: Sequence[Any]) -> Any:
@@ -285,10 +276,13 @@ class _Comparison:
         if self._numbers.get(key) != self._number:
             raise self._differs()
         _seed(self._model, self._number)
-        result = call()
-        if hashes_of(result) != self._calls[self._number].results:
+        try:
+            result = call()
+        finally:  # `forward` may catch an error.
+            self._number += 1
+        if hashes_of(result) != self._calls[self._number - 1].results:
+            self._number -= 1
             raise self._differs()
-        self._number += 1
         return result
 
     def _differs(self) -> Refused:

@@ -1,8 +1,22 @@
 """Where a model is cut. The preflight finds that out, and gives it to every process of its host."""
 
 from collections.abc import Set
+from enum import Enum
 
 import msgspec
+
+
+class Role(Enum):
+    """Of a place that a call has changed in the trial. See changes.py."""
+
+    READ = "read"
+    """`forward` or a later module reads it, so it is always in the log."""
+    VARIABLE = "variable"
+    """It gets a tensor that depends on the batch. That is in the log if a later branch could read it."""
+    HIDDEN = "hidden"
+    """Such as a count or a time. A `forward` that reads it in a later layer stops the run."""
+    CACHE = "cache"
+    """Each layer fills its own."""
 
 
 class Layer(msgspec.Struct, frozen=True):
@@ -15,8 +29,6 @@ class Layer(msgspec.Struct, frozen=True):
     passes_on: frozenset[str] = frozenset()
     """The names of the values that later layers need in training."""
     passes_on_in_eval: frozenset[str] = frozenset()
-    may_skip_replay: bool = True
-    """False if its pass is more than the call of one module with its arguments."""
     usual: tuple[int, tuple[str, ...]] | None = None
     """For the first micro-batch: how long the log is after this layer, and the names of the values that it returns."""
     kind: str = ""
@@ -28,10 +40,18 @@ class Outline(msgspec.Struct, frozen=True):
     blocks: tuple[str, ...]
     units: tuple[str, ...]
     """The modules whose calls count as one step of `forward`, without a look inside."""
-    left: dict[str, tuple[str, ...]]
-    """By unit: the attributes that it sets and that the model then reads, such as an auxiliary loss."""
-    hidden: dict[str, tuple[str, ...]] = {}
-    """By unit: the others that it may set. See attributes.py."""
+    places: dict[str, tuple[tuple[str, ...], ...]] = {}
+    """By unit: the paths of the attributes that its calls have changed, such as an auxiliary loss."""
+    roles: dict[str, Role] = {}
+    """By the name of each such place."""
+    lasting: frozenset[str] = frozenset()
+    """The names of the places that `forward` has left changed."""
+    reads: frozenset[str] = frozenset()
+    """The names of the attributes that `forward` has read from modules."""
+    last_branch: int = 0
+    """The last layer in which `forward` may choose another branch, by the step or by a tensor's value."""
+    first_inputs: str = ""
+    """A hash of the trial's. For these, at step 1, no layer passes on more than the trial has used."""
     seen: frozenset[str] = frozenset()
     """The names of all values in the trials. Any other that looks like a loss is passed on to the end."""
     tied: tuple[tuple[tuple[int, str], ...], ...] = ()

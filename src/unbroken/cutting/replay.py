@@ -6,34 +6,40 @@ arrives at this layer's first call with all its variables in place. No stand-in 
 """
 
 import json
-import random
+import sys
 from collections import Counter
-from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import ExitStack, suppress
+from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
 from functools import lru_cache, partial
 from typing import Any, NamedTuple
 
-import numpy
 import torch
 from torch import Tensor, nn
 
-from unbroken.cutting.attributes import Hidden, Unknown
-from unbroken.cutting.calls import Anatomy, Call, Observer, names_for, set_state, state_of, whole_of
+from unbroken.cutting.backward_reads import BackwardReads
+from unbroken.cutting.calls import Anatomy, Call, Observer
+from unbroken.cutting.changes import OTHER_WAY, PassState, State
+from unbroken.cutting.generators import Marks, set_state
 from unbroken.cutting.outline import Outline
-from unbroken.cutting.shell import Reached, cannot_cut, line_in, place
-from unbroken.cutting.values import CannotMimic, tensors_in
-from unbroken.errors import Refused
+from unbroken.cutting.passing import has_branched, new_losses, reachable
+from unbroken.cutting.shell import Reached, cannot_cut, line_in, raising_again, refusal, remembered
+from unbroken.cutting.values import CannotMimic, Sources, hashes_of, names_for, tensors_in, tensors_within, whole_of
+from unbroken.errors import UnbrokenError
+from unbroken.numerics.digests import digest
+from unbroken.step_number import current_step
+from unbroken.torch_private import without_function_modes
 
 INPUT = "input"
-MODES = "eval", "train"
-OWN_RANDOMNESS = (
-    "between its modules it seeds a global generator, or draws from the generator of Python or NumPy, or in a way that "
-    "cannot be seen. Only PyTorch's own random operations can be used there"
-)
-OTHER_WAY = "on a branch that the first micro-batch did not take, it uses"
-_FEW_ELEMENTS = 4096
+EVAL, TRAIN, OPEN = "eval", "train", "train, and not the trial's pass"
+"""The first entry of a log. The last is only for a `forward` that may branch after its first layer."""
 _UNSEEN = "it uses a tensor that an earlier layer has computed outside PyTorch's operations, or left in another object"
-
+_UNSEEN_USE = (
+    "it uses a tensor of an earlier layer through TorchScript, `vmap` or NumPy, or else one that no layer has passed "
+    "on. Give it to the module as an argument"
+)
+_NOT_PASSED = (
+    f"{OTHER_WAY} a tensor that no layer has passed on. Keep it in a variable of `forward`, or use it on every branch"
+)
 
 Make = Callable[[Call, str, Sequence[Any], Mapping[str, Any]], Any]
 """Makes a call of this layer, given its key and its arguments."""
@@ -43,7 +49,7 @@ class Passed(NamedTuple):
     """What a layer gives the next."""
 
     log: tuple[str, ...]
-    """One of the `MODES`, an entry for the model's input, and one for each call so far."""
+    """The mode, an entry for the model's input, and one for each call so far."""
     values: dict[str, Tensor]
 
 
@@ -53,11 +59,8 @@ def key_of(layer: int, name: str, counts: Counter[tuple[int, str]]) -> str:
     return f"{layer}:{name}:{counts[layer, name]}"
 
 
-def other_generators() -> object:
-    """Only a call may move these, since every later layer would repeat any other draw, with a seed of its own."""
-    state: Any = numpy.random.get_state(legacy=False)["state"]
-    of_numpy = state.get("pos"), numpy.asarray(state.get("key", state.get("state"))).tobytes()
-    return random.getstate(), of_numpy, state_of(torch.default_generator)
+def hash_of_inputs(args: Sequence[Any], kwargs: Mapping[str, Any]) -> str:
+    return digest(repr(hashes_of((args, kwargs))).encode())
 
 
 _parsed = lru_cache(4096)(json.loads)
@@ -75,10 +78,11 @@ class Replay(Observer):
         weights: Mapping[str, frozenset[str]],
         outline: Outline,
         index: int,
+        state: State,
         make: Make,
     ) -> None:
         """`weights` has each unit's parameters."""
-        super().__init__(anatomy, units, outline.left)
+        super().__init__(anatomy, units)
         self._weights, self._outline, self._index, self._make = weights, outline, index, make
         self._is_last, self._held = index == len(outline.layers) - 1, outline.layers[index].tensors
         self._layer, self._counts = 0, Counter[tuple[int, str]]()
@@ -86,53 +90,80 @@ class Replay(Observer):
         self._answered = 2
         """How many entries of the log have been used."""
         self._received: Mapping[str, Tensor] = {}
-        self._needed: Sequence[Tensor] = ()
-        """By the call at which this layer has ended."""
-        self._kept: set[str | None] = set()
-        self._hidden = Hidden()
-        self._generators = other_generators() if index else None
+        self._passed: Passed | None = None
+        self._state = PassState(state, outline, index, self.values)
+        self._refusal = partial(refusal, anatomy.model)
+        self._misuse = partial(self._refusal, _UNSEEN_USE)
+        self._backward_reads = BackwardReads(state.reach.finder())
+        self._marks: Marks | None = None
         self._has_begun = False
         """Whether this layer has made a call."""
 
     def begin(self, args: Sequence[Any], kwargs: Mapping[str, Any]) -> Any:
         """The first layer's pass. Returns a `Passed`, or the model's output if this layer is the last."""
-        form = self.values.describe((args, kwargs), names_for(INPUT), ())
-        self._log = [MODES[self.anatomy.model.training], json.dumps(form)]
+        mode = TRAIN if self.anatomy.is_training else EVAL
+        if mode == TRAIN and self._outline.last_branch and self._outline.usual_log:
+            is_the_trial_s = current_step() == 1 and hash_of_inputs(args, kwargs) == self._outline.first_inputs
+            mode = TRAIN if is_the_trial_s else OPEN
+        self._log = [mode, json.dumps(self.values.describe((args, kwargs), names_for(INPUT), ()))]
         return self._finish(args, kwargs)
 
     def go_on(self, passed: Passed) -> Any:
         """A later layer's."""
         self._log, self._received = list(passed.log), passed.values
-        return self._finish(*self._mimic(_parsed(self._log[1]), names_for(INPUT), (), "its input has"))
+        sources = Sources((), self._received.get, lambda _: None, self._misuse)
+        args, kwargs = self._mimic(_parsed(self._log[1]), INPUT, sources, "its input has")
+        self._marks = Marks(self._index, self._refusal)
+        self._enter_the_next_call_s_layer()
+        return self._finish(args, kwargs)
 
     def _finish(self, args: Sequence[Any], kwargs: Mapping[str, Any]) -> Any:
-        with suppress(Reached), ExitStack() as stack:
-            stack.callback(self._refuse_misuses)
-            stack.callback(self._hidden.show)
-            output = self.run_model(args, kwargs)
-            if self._answered < len(self._log):
-                raise self._takes_another_way()
-            self._require(needed := tensors_in(output))
-            if self._is_last:
-                return output
-            self._needed = needed
-        layer, values = self._outline.layers[self._index], self.values
-        wanted = layer.passes_on if self.anatomy.model.training else layer.passes_on_in_eval
-        new = values.by_name.keys() - self._outline.seen
-        losses = (name for name in new if _looks_like_a_loss(values.by_name[name]))
-        names = wanted.union(map(values.name_of, self._needed), self._kept, losses) - values.absent
+        with raising_again():
+            try:
+                with suppress(Reached):
+                    output = self.run_model(args, kwargs)
+                    if self._passed is None:
+                        return self._at_the_end(output)
+            finally:
+                self._state.end()
+                if self._marks:
+                    self._marks.end()
+        return self._passed
+
+    def _at_the_end(self, output: Any) -> Any:
+        if self._answered < len(self._log):
+            raise self._takes_another_way()
+        self._require(tensors_in(output))
+        if self._is_last:
+            self._backward_reads.check(self._refusal)
+            return output
+        return self._to_pass_on(tensors_within(output))
+
+    def _is_open(self) -> bool:
+        """Whether a later layer may need what it did not in the trial."""
+        outline = self._outline
+        if not outline.usual_log or (self._log[0] == TRAIN and outline.last_branch):
+            return False
+        return self._index < outline.last_branch or has_branched(self._log[1:], outline.usual_log[1:])
+
+    def _to_pass_on(self, needed: Sequence[Tensor]) -> Passed:
+        layer, values, seen = self._outline.layers[self._index], self.values, self._outline.seen
+        wanted = layer.passes_on if self.anatomy.is_training else layer.passes_on_in_eval
+        with without_function_modes():
+            names = wanted.union(map(values.name_of, needed), self._state.kept, new_losses(values.by_name, seen))
+        if self._is_open():
+            names |= reachable(values, self._state.reach_now(), names, seen)
+        names -= values.absent
         return Passed(tuple(self._log), {name: tensor for name, tensor in values.by_name.items() if name in names})
 
-    def _refuse_misuses(self) -> None:
-        for line in self.values.misuses:
-            reason = "a tensor of an earlier layer through TorchScript, `vmap`, an attribute or a closure"
-            raise cannot_cut(self.anatomy.model, f"{OTHER_WAY} {reason}, and not as an argument", line)
-
     def on_call(self, call: Call) -> Any:
+        if self._passed:  # `forward` has caught the end, or is cleaning up.
+            raise Reached
         weights = self.paths_of(call.operands) & self.anatomy.parameters
         weights |= self._weights[call.name] if call.is_unit else set()
         self._layer = self._outline.layer_of(self._layer, self.block_of(call), weights)
         key = key_of(self._layer, call.name, self._counts)
+        self._backward_reads.enter(self._layer)
         if self._answered < len(self._log):
             return self._answer(call, key)
         if self._layer < self._index:
@@ -140,23 +171,17 @@ class Replay(Observer):
         if self._layer > self._index:
             if any(self.values.name_of(one) is None and one.grad_fn for one in call.operands):
                 raise self._refusal(_UNSEEN)
-            self._needed = call.operands
+            self._passed = self._to_pass_on(call.operands)
             raise Reached
-        if self._generators and not self._has_begun and self._generators != other_generators():
-            raise self._refusal(OWN_RANDOMNESS)
+        if self._marks:
+            self._marks.before_call(self._index)
         self._require(call.operands, weights)
         self._has_begun = True
         call.begin()
-        result = self._make_own(call, key)
-        if self._is_last:
-            # It sends no log, and a name keeps its tensor alive. But what has no gradient is a call only by its name.
-            if self.anatomy.model.training and not (type(result) is Tensor and result.requires_grad):
-                call.entry(result, key, self.values, self.anatomy.model)
-            return result
-        self._log.append(call.entry(result, key, self.values, self.anatomy.model))
-        self._answered += 1
-        self._keep_left(call)
-        return result
+        if not call.runs_the_job_s_code:
+            return self._make_own(call, key)
+        with self._state.shown():
+            return self._make_own(call, key)
 
     def on_constant(self, operands: Sequence[Tensor]) -> None:
         self._require(operands)
@@ -164,56 +189,67 @@ class Replay(Observer):
     def keeps_checkpoints(self) -> bool:
         return (self._is_last and self._has_begun) or super().keeps_checkpoints()
 
-    def _answer(self, call: Call, key: str) -> Any:
-        name, changed, form, containers, left, *states = _parsed(self._log[self._answered])
+    def _make_own(self, call: Call, key: str) -> Any:
+        if self._is_last:
+            result = self._make(call, key, call.args, call.kwargs)
+            # It sends no log, and a name keeps its tensor alive. But what has no gradient is a call only by its name.
+            if self.anatomy.is_training and not (type(result) is Tensor and result.requires_grad):
+                call.outcome(result, key, self.values)
+            return result
+        effects = self._state.before_call(call.args, call.kwargs) if call.runs_the_job_s_code else None
+        entry = [call.name, self._layer, call.numbers(), self._state.prepared_for(call.name) if effects else []]
+        try:
+            result = self._make(call, key, call.args, call.kwargs)
+        except Exception as error:  # `forward` may catch it, and must then do so in later layers too.
+            is_the_job_s = not isinstance(error, UnbrokenError | MemoryError | torch.OutOfMemoryError)
+            if not is_the_job_s:
+                raise remembered(error) from error.__cause__
+            self._add_to_log([*entry, type(error).__module__, type(error).__name__])
+            raise
+        self.values.references = effects.references if effects else lambda *_: None
+        entry += call.outcome(result, key, self.values)
+        if effects:
+            effects.carry_arguments(key, call.name, self.values, call.operands)
+            self._state.after_call(effects, call.name, key, call.operands, self._is_open())
+            self._state.keep_small_tensors(call.name)
+        self._add_to_log([*entry, effects.operations if effects else []])
+        return result
+
+    def _add_to_log(self, entry: list[Any]) -> None:
+        self._log.append(json.dumps(entry))
         self._answered += 1
-        if name != call.name or self._layer >= self._index:
+
+    def _answer(self, call: Call, key: str) -> Any:
+        name, _, numbers, prepared, *outcome = _parsed(self._log[self._answered])
+        self._answered += 1
+        if name != call.name or numbers != call.numbers() or self._layer >= self._index:
             raise self._takes_another_way()
+        assert self._marks is not None
+        self._marks.before_call(self._layer)
+        self._enter_the_next_call_s_layer()
+        if len(outcome) == 2:
+            kind = getattr(sys.modules.get(outcome[0]), outcome[1], RuntimeError)
+            raise kind.__new__(kind, "An earlier layer has raised this.")
+        changed, form, states, operations = outcome
+        if self._is_last:
+            self._backward_reads.note(self._layer, call)
+        if call.is_unit:
+            self._state.refuse_what_was_meant_to_stay(name, prepared)
         for generator, state in zip(call.generators(), states, strict=True):
             set_state(generator, state)
-        names, source = names_for(key), f"{name} gives"
         for number in changed:
             self._take_change(whole_of(call.operands[number]), f"{key}/argument {number}")
-        result = self._mimic(form, names, call.operands, source)
-        arguments = call.mutable_arguments() if containers else []
-        for number, contents in containers:
-            _refill(arguments[number], self._mimic(contents, names, call.operands, source))
-        for path, value in zip(call.left, left, strict=True):
-            self._leave(path, value, names_for(f"{key}/{path}"), call.operands)
-        self._keep_left(call)
-        for path in self._outline.hidden.get(call.name, ()) if call.is_unit else ():
-            self._hide(path)
+        find = partial(self._state.find, args=call.args, kwargs=call.kwargs)
+        sources = Sources(call.operands, self._received.get, find, self._misuse)
+        result = self._mimic(form, key, sources, f"{name} gives")
+        if call.runs_the_job_s_code:
+            self._state.apply(operations, name, key, sources, self._take_change)
+            self._state.keep_small_tensors(name)
         return result
 
-    def _leave(self, path: str, form: Any, names: Iterator[str], operands: Sequence[Tensor]) -> None:
-        try:
-            value = self.values.mimic(form, names, operands, self._received.get)
-        except CannotMimic:
-            self._hide(path)
-            return
-        module, name = place(self.anatomy.model, path)
-        if type(value) in (list, dict) and type(container := vars(module).get(name)) is type(value):
-            _refill(container, value)
-        else:
-            vars(module)[name] = value
-
-    def _keep_left(self, call: Call) -> None:
-        """A small tensor in an attribute goes on to the end, in case that only some batches need it there."""
-        for path in call.left:
-            module, name = place(self.anatomy.model, path)
-            tensors = [] if type(value := getattr(module, name, None)) is Unknown else tensors_in(value)
-            self._kept.update(self.values.name_of(tensor) for tensor in tensors if tensor.numel() <= _FEW_ELEMENTS)
-
-    def _hide(self, path: str) -> None:
-        reason = f"{OTHER_WAY} the attribute {path}, which only another layer has set"
-        self._hidden.hide(place(self.anatomy.model, path), Unknown(partial(_refusal, self.anatomy.model, reason)))
-
-    def _make_own(self, call: Call, key: str) -> Any:
-        hidden = self._hidden.show()  # The call may add to a container that others have added to.
-        result = self._make(call, key, call.args, call.kwargs)
-        for at, unknown in hidden.items():
-            self._hidden.hide(at, unknown)
-        return result
+    def _enter_the_next_call_s_layer(self) -> None:
+        assert self._marks is not None
+        self._marks.enter(_parsed(self._log[self._answered])[1] if self._answered < len(self._log) else self._index)
 
     def _take_change(self, tensor: Tensor, name: str) -> None:
         """For a constant to which an earlier layer has added a value in place."""
@@ -223,43 +259,24 @@ class Replay(Observer):
         else:
             tensor.copy_(real)
 
-    def _mimic(self, form: Any, names: Any, operands: Sequence[Tensor], source: str) -> Any:
+    def _mimic(self, form: Any, key: str, sources: Sources, source: str) -> Any:
         try:
-            return self.values.mimic(form, names, operands, self._received.get)
+            return self.values.mimic(form, names_for(key), sources)
         except CannotMimic as error:
             raise self._refusal(
-                f"{source} an object of type {error}. Only tensors, numbers, texts, and tuples, lists, dictionaries or "
-                "dataclasses of those can go from layer to layer"
+                f"{source} an object of type {error}. Only tensors, numbers, texts, and containers or plain objects of "
+                "those can go from layer to layer"
             ) from None
 
     def _require(self, operands: Sequence[Tensor], weights: frozenset[str] | set[str] = frozenset()) -> None:
         if any(self.values.name_of(one) in self.values.absent for one in operands):
-            raise self._refusal(f"{OTHER_WAY} a tensor that no layer has passed on")
+            raise self._refusal(_NOT_PASSED)
         if missing := (weights | self.paths_of(operands)) - self._held:
             raise self._refusal(f"{OTHER_WAY} {min(missing)}, which another layer holds")
 
-    def _takes_another_way(self) -> AnotherBranch:
-        refusal = self._refusal(
+    def _takes_another_way(self) -> Exception:
+        reason = (
             "its `forward` takes another branch than in the layer before. It must decide by its input or by "
             "`current_step()`, and not by what a module or an earlier pass has left behind"
         )
-        return AnotherBranch(str(refusal))
-
-    def _refusal(self, reason: str) -> Refused:
-        return _refusal(self.anatomy.model, reason)
-
-
-def _looks_like_a_loss(tensor: Tensor) -> bool:
-    return tensor.is_floating_point() and tensor.numel() == 1
-
-
-def _refusal(model: nn.Module, reason: str) -> Refused:
-    return cannot_cut(model, reason, line_in())
-
-
-def _refill(container: Any, contents: Any) -> None:
-    container.clear()
-    if isinstance(container, dict):
-        container.update(contents)
-    else:
-        container.extend(contents)
+        return remembered(AnotherBranch(str(cannot_cut(self.anatomy.model, reason, line_in()))))

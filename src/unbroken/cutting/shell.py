@@ -8,8 +8,9 @@ integrations/huggingface/stubs.py knows what transformers' blocks return.
 import inspect
 import math
 import traceback
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
+from contextvars import ContextVar
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -24,7 +25,9 @@ Place = tuple[nn.Module, str]
 """A module and the name of one of its attributes."""
 Answer = Callable[[str, Sequence[Any], dict[str, Any]], Any]
 """Takes the path of a module, and the arguments of its call."""
-_LIBRARIES = (f"{Path(__file__).parent.parent}/", f"{Path(torch.__file__).parent}/", inspect.getfile(contextmanager))
+OWN_FILES = f"{Path(__file__).parent.parent}/"
+_LIBRARIES = (OWN_FILES, f"{Path(torch.__file__).parent}/", inspect.getfile(contextmanager))
+_errors: ContextVar[list[Exception] | None] = ContextVar("errors", default=None)
 
 
 class Reached(BaseException):
@@ -103,6 +106,30 @@ def cannot_cut(model: nn.Module, reason: str, line: str = "") -> Refused:
         f"{type(model).__name__} cannot be cut into layers: {reason}{f', in {line}' if line else '.'}\n"
         'Change that, choose other cuts with `blocks=`, or write `layers`: see "Your model" in the manual.'
     )
+
+
+def refusal(model: nn.Module, reason: str) -> Exception:
+    """To raise from within the model's own code."""
+    return remembered(cannot_cut(model, reason, line_in()))
+
+
+def remembered(error: Exception) -> Exception:
+    """The model's code may catch it, and TorchScript would hide it. So `raising_again` keeps it."""
+    if (errors := _errors.get()) is not None:
+        errors.append(error)
+    return error
+
+
+@contextmanager
+def raising_again() -> Iterator[None]:
+    errors = list[Exception]()
+    token = _errors.set(errors)
+    try:
+        yield
+    finally:
+        _errors.reset(token)
+        if errors:
+            raise errors[0]
 
 
 def line_in(frames: Iterable[traceback.FrameSummary] | None = None) -> str:

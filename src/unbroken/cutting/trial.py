@@ -2,25 +2,32 @@
 
 import inspect
 from collections import Counter
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
+from weakref import WeakValueDictionary
 
 import msgspec
+import numpy
 import torch
 from torch import Tensor, nn
 
-from unbroken.cutting.attributes import assignable, changed, noting_reads, snapshot
-from unbroken.cutting.calls import Anatomy, Call, Observer, names_for
+from unbroken.cutting.calls import Anatomy, Call, Observer, values_read_by
+from unbroken.cutting.generators import OWN_RANDOMNESS, global_generators, state_of
 from unbroken.cutting.hollow import Hollow
 from unbroken.cutting.outline import Layer, Outline
 from unbroken.cutting.piece import model_arguments
-from unbroken.cutting.replay import INPUT, OWN_RANDOMNESS, key_of, other_generators
-from unbroken.cutting.shell import ancestors, cannot_cut, line_in, place
-from unbroken.cutting.values import tensors_in
-from unbroken.device.host import tensor_digest
+from unbroken.cutting.replay import INPUT, hash_of_inputs, key_of
+from unbroken.cutting.roles import TrialState
+from unbroken.cutting.shell import ancestors, cannot_cut, line_in
+from unbroken.cutting.values import hashes_of, names_for, tensors_in, tensors_within
 from unbroken.numerics.after_step import has_after_step
+from unbroken.numerics.digests import digest
+from unbroken.step_number import times_asked
 from unbroken.torch_private import has_backward_hooks, without_modes
+
+_NOT_OF_THE_VALUES = {"requires_grad", "is_leaf", "is_contiguous", "storage_offset", "data_ptr", "is_inference"}
 
 
 @dataclass
@@ -42,12 +49,10 @@ class Seen:
     """Those that a unit has used, although they are not among its arguments."""
     results: list[str] = field(default_factory=list)
     """Hashes."""
-
-
-def hashes_of(result: Any) -> list[str]:
-    with without_modes():
-        dense = (one.detach().to_dense() for one in tensors_in(result) if not one.is_nested)
-        return [f"{tensor_digest(one.contiguous())} {list(one.shape)}" for one in dense]
+    may_branch: bool = False
+    """Whether its result is a tensor's value in Python, by which `forward` may choose a branch."""
+    kind: str = ""
+    """Of a unit's call: its arguments and its result, without their values."""
 
 
 def _is_unit(module: nn.Module) -> bool:
@@ -62,7 +67,7 @@ class Trial(Observer):
         model = hollow.model
         self._outer = {path: module for block in blocks for path, module in ancestors(model, block).items()}
         units = {path: module for path, module in model.named_modules() if path not in self._outer and _is_unit(module)}
-        super().__init__(anatomy, units, {})
+        super().__init__(anatomy, units)
         self.calls: list[Seen] = []
         self._hollow, self._blocks, self._seed = hollow, blocks, seed
         self._current: Seen | None = None
@@ -71,26 +76,45 @@ class Trial(Observer):
         self._filled: set[str] = set()
         self._saved: list[list[Tensor]] = []
         """What autograd has saved since the last change of block."""
-        self._left_values: dict[str, tuple[str, str]] = {}
-        """By the name of each value that a unit has left in an attribute: the paths of the two."""
-        self._assignable = {path: assignable(unit, path, self._outer) for path, unit in units.items()}
-        """By unit: the paths of the attributes that it may set, or has set."""
-        self._reads: set[tuple[int, str]] = set()
-        """Of attributes outside the calls: the `id` of the module, and the name."""
+        self._variables = WeakValueDictionary[int, Tensor]()
+        """The tensors within calls that depend on the batch or on a parameter."""
+        self._state = TrialState(model, blocks, self.values, self._is_variable_within)
         self._generators: object = None
+        self._first_inputs, self._has_used_chance, self._asked_in_calls, self._may_always_branch = "", False, 0, False
 
-    def run(self, inputs: Sequence[Any]) -> None:
+    def run(self, inputs: Sequence[Any], loss: Callable[[Any], object]) -> None:
         """Ends `calls` with one that stands for the model's output."""
         args, kwargs = model_arguments(self.anatomy.model, inputs)
         self.values.describe((args, kwargs), names_for(INPUT), ())
-        self._generators = other_generators()
-        with torch.autograd.graph.saved_tensors_hooks(self._save, self._load), noting_reads(self._note_read):
+        self._generators, self._first_inputs, asked = global_generators(), hash_of_inputs(args, kwargs), times_asked()
+        hooks = torch.autograd.graph.saved_tensors_hooks(self._save, self._load)
+        with hooks, self._state.watching(lambda: self._is_in_a_call):
             output = self.run_model(args, kwargs)
         code = inspect.unwrap(type(self.anatomy.model).forward).__code__
         end = self._begin("", f"{code.co_filename}, line {code.co_firstlineno}:\n    def forward", False, None)
         self._use(end, tensors_in(output))
         end.results = hashes_of(output)
+        if set(map(id, tensors_within(output))) - set(map(id, tensors_in(output))):
+            self._try_the_loss(end, loss, output)
+        self._may_always_branch |= times_asked() - asked > self._asked_in_calls
         self._release()
+
+    def _try_the_loss(self, end: Seen, loss: Callable[[Any], object], output: Any) -> None:
+        """The output has tensors within objects. Only the loss can tell the labels from a cache of keys and values."""
+        self._current, self._is_in_a_call = end, True
+        with suppress(Exception), self:  # The checks of the loss will report any error.
+            loss(output)
+        self._current, self._is_in_a_call = None, False
+
+    def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        result = super().__torch_function__(func, types, args, kwargs)
+        if self._current and any(map(self._is_variable_within, values_read_by(func, args, kwargs or {}))):
+            self._variables.update({id(one): one for one in tensors_in(args[0] if result is None and args else result)})
+        return result
+
+    def _is_variable_within(self, tensor: Tensor) -> bool:
+        with without_modes():
+            return id(tensor) in self._variables or self._is_variable(tensor)
 
     def on_call(self, call: Call) -> Any:
         block = self.block_of(call)
@@ -99,20 +123,29 @@ class Trial(Observer):
             self._block = block
         seen = self._begin(call.name, line_in(), call.is_unit, block)
         self._use(seen, call.operands)
-        modules = dict(call.function.named_modules(prefix=call.name)) if isinstance(call.function, nn.Module) else {}
-        if modules:
-            self._fill(own := self.anatomy.tensors_of(modules[call.name]))
+        if isinstance(call.function, nn.Module):
+            self._fill(own := self.anatomy.tensors_of(call.function))
             seen.tensors |= own
-        before = snapshot(watched := self._outer | modules if modules else {})
+        with without_modes():
+            effects = self._state.before_call(call.args, call.kwargs) if call.runs_the_job_s_code else None
         call.begin()
         self._seed(number := len(self.calls) - 1)
-        self._current = seen
-        result = call.function(*call.args, **call.kwargs)
-        self._current, self._generators = None, other_generators()
+        self._current, asked, generator = seen, times_asked(), state_of(torch.default_generator)
+        try:
+            result = call.function(*call.args, **call.kwargs)
+        finally:
+            self._current, self._generators = None, global_generators()
+            self._asked_in_calls += times_asked() - asked
+            self._has_used_chance |= generator != state_of(torch.default_generator)
         with without_modes():
-            call.entry(result, str(number), self.values, self.anatomy.model)
-            self._note_attributes(call, str(number), before, snapshot(watched))
+            self.values.references = effects.references if effects else lambda *_: None
+            call.outcome(result, str(number), self.values)
+            has_changes = effects is not None and self._state.after_call(effects, call.name, str(number), call.operands)
+            seen.kind = "" if has_changes or not call.is_unit else _kind_of(call, result)
         seen.results = hashes_of(result)
+        is_a_value = type(result) in (bool, int, float, list, numpy.ndarray) and not seen.results
+        seen.may_branch = is_a_value and not call.is_unit and call.name not in _NOT_OF_THE_VALUES
+        self._may_always_branch |= seen.may_branch and self._has_used_chance
         return result
 
     def on_constant(self, operands: Sequence[Tensor]) -> None:
@@ -122,10 +155,10 @@ class Trial(Observer):
             self._current.hidden_values |= self._current.values - known
         else:
             self._fill(paths := self.paths_of(operands))
-            self._constants |= paths
+            self._constants |= paths - self.anatomy.written
 
     def _begin(self, name: str, line: str, is_unit: bool, block: str | None) -> Seen:
-        seen = Seen(name, line, is_unit, block, set(), self._constants, self._generators != other_generators())
+        seen = Seen(name, line, is_unit, block, set(), self._constants, self._generators != global_generators())
         self._constants = set()
         self.calls.append(seen)
         return seen
@@ -135,17 +168,6 @@ class Trial(Observer):
             seen.values.update(filter(None, map(self.values.name_of, operands)))
         self._fill(paths := self.paths_of(operands))
         seen.tensors |= paths
-
-    def _note_read(self, module: nn.Module, name: str) -> None:
-        if not self._is_in_a_call:
-            self._reads.add((id(module), name))
-
-    def _note_attributes(self, call: Call, key: str, before: Mapping[str, Any], after: Mapping[str, Any]) -> None:
-        for path in changed(before, after):
-            self._assignable[call.name].add(path)
-            self.values.describe(after[path][0], names_for(f"{key}/{path}"), call.operands)
-            for name in filter(None, map(self.values.name_of, tensors_in(after[path][0]))):
-                self._left_values.setdefault(name, (call.name, path))
 
     def _fill(self, paths: frozenset[str] | set[str]) -> None:
         if missing := (paths & self._hollow.tensors.keys()) - self._filled:
@@ -197,12 +219,12 @@ class Trial(Observer):
                 path for path in dict.fromkeys(modules) if set(modules).isdisjoint(ancestors(self.anatomy.model, path))
             ]
             tensors = tensors.union(*map(self._tensors_at, modules))
-            is_plain = not any(seen.hidden_values for seen in calls)
-            found.append(Layer(block, tuple(modules), frozenset(tensors), may_skip_replay=is_plain))
+            kind = calls[0].kind if len(calls) == 1 and 0 < index < last and not calls[0].hidden_values else ""
+            found.append(Layer(block, tuple(modules), frozenset(tensors), kind=kind))
         units = dict.fromkeys(
             [*(seen.name for seen in self.calls if seen.is_unit), *(path for layer in found for path in layer.modules)]
         )
-        return Outline(tuple(found), tuple(self._blocks), tuple(units), {})
+        return Outline(tuple(found), tuple(self._blocks), tuple(units), first_inputs=self._first_inputs)
 
     def _tensors_at(self, path: str) -> frozenset[str]:
         return self.anatomy.tensors_of(self.anatomy.model.get_submodule(path))
@@ -251,13 +273,6 @@ class Trial(Observer):
     def with_values(self, outline: Outline, field: str) -> Outline:
         """Sets a field of each layer to the names of the values that cross the cut after it."""
         keys, crossing = self.keys(outline), [set[str]() for _ in outline.layers]
-        left, hidden = dict[str, tuple[str, ...]](), dict[str, tuple[str, ...]]()
-        used = {self._left_values.get(name) for seen in self.calls for name in seen.hidden_values}
-        for unit in outline.units:
-            paths = sorted(self._assignable[unit].union(outline.left.get(unit, ()), outline.hidden.get(unit, ())))
-            read = {path for path in paths if self._was_read(path) or (unit, path) in used}
-            left[unit] = tuple(path for path in paths if path in read or path in outline.left.get(unit, ()))
-            hidden[unit] = tuple(path for path in paths if path not in left[unit])
 
         def maker_and_name(in_trial: str) -> tuple[int, str]:
             number, _, rest = in_trial.partition("/")
@@ -273,8 +288,14 @@ class Trial(Observer):
             msgspec.structs.replace(one, **{field: frozenset(names)})
             for one, names in zip(outline.layers, crossing, strict=True)
         )
-        return msgspec.structs.replace(outline, layers=tuple(layers), left=left, hidden=hidden, seen=known)
+        branches = [layer for (layer, _), seen in zip(keys, self.calls, strict=True) if seen.may_branch]
+        last_branch = len(crossing) if self._may_always_branch else max([outline.last_branch, *branches])
+        used = set[str]().union(*(seen.values for seen in self.calls))
+        outline = self._state.with_roles(outline, used, set[str]().union(*(seen.hidden_values for seen in self.calls)))
+        return msgspec.structs.replace(outline, layers=tuple(layers), seen=known, last_branch=last_branch)
 
-    def _was_read(self, path: str) -> bool:
-        module, name = place(self.anatomy.model, path)
-        return (id(module), name) in self._reads
+
+def _kind_of(call: Call, result: Any) -> str:
+    given = [*enumerate(call.args), *call.kwargs.items(), ("result", result)]
+    forms = [(name, [(one.shape, one.dtype) for one in tensors_in(value)]) for name, value in given]
+    return digest(repr(forms).encode())

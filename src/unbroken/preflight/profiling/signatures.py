@@ -6,8 +6,7 @@ from types import FunctionType
 from torch import Tensor, nn
 
 from unbroken.cutting.finding import PieceBuilder
-from unbroken.cutting.piece import Piece
-from unbroken.cutting.shortcut import has_log
+from unbroken.cutting.piece import Piece, has_log
 from unbroken.numerics.digests import digest
 from unbroken.numerics.model import Model
 from unbroken.numerics.state import SCALARS

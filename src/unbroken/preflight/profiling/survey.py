@@ -7,8 +7,7 @@ from collections.abc import Callable, Sequence
 
 import msgspec
 
-from unbroken.cutting.piece import Piece
-from unbroken.cutting.shortcut import has_log
+from unbroken.cutting.piece import Piece, has_log
 from unbroken.data.job_reads import noting_reads
 from unbroken.numerics.digests import digest
 from unbroken.numerics.model import Model

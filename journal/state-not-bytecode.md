@@ -1,0 +1,57 @@
+# A layer compares state, and does not guess from bytecode
+
+**The problem.** Three rounds of tests each found more [modules that trained wrongly on a late branch](bugs/late-branches-train-another-model.md), and each find got a special case.
+The cases had one cause: the code listed the writes that it knew, from `STORE_ATTR` and the names of a few methods, and took every other write for none.
+
+**The result.** Four rules for every pass, beside the comparison with the untouched module before step 1.
+
+| rule | where |
+|---|---|
+| What a layer lacks cannot be read. A refusal that the model's code catches is raised again when the pass ends. | `unknown.py`, `values.py`, `shell.py` |
+| All that the model and a call's arguments lead to is compared around the call. A change that a later layer could read is logged by its path, hidden, or refused. | `reach.py`, `changes.py`, `roles.py` |
+| `forward` always runs. What it has changed when it is cut short is undone, and the last layer checks that this was meant. | `changes.py`, `backward_reads.py`, `generators.py` |
+| If `forward` may take a new branch, a layer passes on every value that it can still reach. | `passing.py` |
+
+**What the rules deleted.** `shortcut.py`, and `attributes.py` with `assignable`, `may_prepare`, `Shared` and their readers of instructions. Also `_make_watched`, `_settings`, and the preflight's second attempt without a shortcut.
+The package did not get shorter, since it now carries what it used to drop or refuse.
+
+## The log must depend only on the batch
+
+A first trial put every observed change into the log. It passed in one process, but cannot work: a cache that fills at first use changes in one worker's pass and not in the spot checker's, and a count differs in each.
+The log is a layer's output, so a sound run would have failed its checks.
+
+| option | verdict |
+|---|---|
+| Undo every change after each pass | Not built. The log would be pure, but a block with a running mean would train another model in silence, where the checks now refuse it. |
+| Keep the notes on changes out of all comparisons | Not built. The spot checks and many checks of the preflight compare outputs, and what they skip is unchecked. |
+| **Roles from the trial, and undo only late changes that are logged** | Chosen. A count, a time or a cache shows on the first batch, and is hidden or ignored from then on. |
+
+A late change of a block's private attribute, without a gradient, is ignored unless the code around the blocks has that attribute's name. Only names are read, not instructions.
+A late fraction may be a time, so later layers get an `Unknown` for it, which can be summed and printed but cannot touch a tensor.
+Whatever is undone is hidden in the next pass until that sets it again. So a block that relied on it is refused.
+
+## Undoing `forward`
+
+To undo only the block's attributes breaks a common cache: `forward` notes the length in its own attribute, gives the blocks a table, and never does so again. So all of its changes are undone together,
+apart from the places that were still changed at the end of the trial. A late change that was meant to stay would then be lost in silence. But the last layer runs all of `forward` and undoes nothing, so it has the plain loop's history.
+It compares the numbers among each call's arguments, and each block's late settings, with those in the log.
+
+We also considered running `forward` to its end on stand-ins. Later results have unknown shapes, and its logging would print the trial's values.
+
+## What is passed on
+
+| option | verdict |
+|---|---|
+| Always all that is reachable | Not built. nanoGPT's embeddings would travel to the last stage in every pass. |
+| Liveness, from bytecode | Not built. It is one more reader of instructions. |
+| More trials, at later steps | Not built. A padded batch may come at any step. |
+| **All that is reachable, if `forward` asks for the step or for a tensor's value after the cut, or if the log has left the trial's path** | Chosen. |
+
+The trial's own micro-batch at step 1 passes on nothing more. Stored runs pin that pass, and for 56 ordinary modules it has the same tensors as in 0.4.0. Six runs of 0.4.0 were resumed to confirm it.
+Two kinds of value are left out, and a later use of one stops the run: a large one that a block has put into its argument and the trial never read, such as a cache of keys and values, and a view of a value that goes on anyway.
+
+## What remains
+
+- A number that one block leaves in a global for another is not seen here, as with `layers`.
+- A branch that calls the blocks more often than the first micro-batch, or goes by a shape alone to a value that was dropped, stops the run.
+- A container of over 512 items is not watched, nor is an object of Python's own library or of C, such as a `queue.Queue`.

@@ -1,0 +1,145 @@
+"""Learns in the trial what the calls change, and gives each such place its `Role`. changes.py acts on that."""
+
+from collections.abc import Callable, Iterator, Mapping, Sequence, Set
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from typing import Any
+
+import msgspec
+import numpy
+from torch import Tensor, nn
+
+from unbroken.cutting.changes import Effects, State, is_saved, is_shared, key_of_place, name_of, path_of, tensors_added
+from unbroken.cutting.outline import Outline, Role
+from unbroken.cutting.reach import Change, Path, is_fraction
+from unbroken.cutting.values import FEW_ELEMENTS, Values, names_for
+from unbroken.numerics.update.contents import is_same
+from unbroken.torch_private import without_modes
+
+_BY_STRENGTH = [Role.CACHE, Role.HIDDEN, Role.VARIABLE, Role.READ]
+
+
+@dataclass
+class _Found:
+    """About one place."""
+
+    role: Role = Role.CACHE
+    """If nothing reads it."""
+    attribute: tuple[int, str] | None = None
+    """If it is a module's: the `id` of that, and the name."""
+    values: set[str] = field(default_factory=set)
+    """The names of the values that calls have put there."""
+    own_values: set[str] = field(default_factory=set)
+    """Those of them that are in no call's result."""
+
+
+class TrialState:
+    def __init__(
+        self, model: nn.Module, blocks: Sequence[str], values: Values, is_variable: Callable[[Tensor], bool]
+    ) -> None:
+        self._state, self._values, self._is_variable = State(model, blocks), values, is_variable
+        self._at_start = self._state.reach.finder()
+        self._found: dict[str, _Found] = {}
+        self._places: dict[str, dict[Path, None]] = {}
+        self._reads: set[tuple[int, str]] = set()
+        """Of attributes outside the calls: the `id` of the module, and the name."""
+        self._journal: dict[object, Change] = {}
+        """From the first old value to the last new one."""
+
+    @contextmanager
+    def watching(self, is_in_a_call: Callable[[], bool]) -> Iterator[None]:
+        def read(module: nn.Module, name: str) -> Any:
+            if not is_in_a_call():
+                self._reads.add((id(module), name))
+            return object.__getattribute__(module, name)
+
+        nn.Module.__getattribute__ = read  # type: ignore[method-assign,assignment]
+        try:
+            yield
+        finally:
+            del nn.Module.__getattribute__
+        self._changes()
+
+    def _changes(self) -> list[Change]:
+        with without_modes():
+            changes = [one for one in self._state.reach.changes() if not is_saved(one)]
+        for change in changes:
+            key = change.node, change.name
+            self._journal[key] = change._replace(old=self._journal.get(key, change).old)
+        return changes
+
+    def before_call(self, args: Sequence[Any], kwargs: Mapping[str, Any]) -> Effects:
+        self._changes()
+        return Effects(self._state, args, kwargs)
+
+    def after_call(self, effects: Effects, unit: str, key: str, operands: Sequence[Tensor]) -> bool:
+        """Names the values that the call has left, as a layer would. Returns whether later layers could see any."""
+        effects.carry_arguments(key, unit, self._values, operands)
+        results, changes = set(self._values.by_name), sorted(self._changes(), key=lambda one: not one.is_in_place)
+        added = [tensors_added(one, effects.in_model) for one in changes]
+        caches = {
+            change.node
+            for change, tensors in zip(changes, added, strict=True)
+            if tensors and not any(map(self._is_variable, tensors))
+        }
+        for change, tensors in zip(changes, added, strict=True):
+            found = self._found.setdefault(name_of(change.place), _Found())
+            self._places.setdefault(unit, {})[change.place] = None
+            role = self._role_of(change, unit, tensors, change.node in caches)
+            found.role = max(found.role, role, key=_BY_STRENGTH.index)
+            if role is Role.CACHE or change.is_global:
+                continue
+            if module := _module_of(change):
+                found.attribute = id(module), change.place[-1]
+            if tensors:
+                effects.carry(change, unit, names_for(f"{key}/{key_of_place(change)}"), self._values, operands)
+                found.values.update(filter(None, map(self._values.name_of, tensors)))
+                found.own_values |= found.values - results
+        roles = (self._found[name_of(one.place)].role for one in changes)
+        return bool(effects.operations) or any(role in (Role.VARIABLE, Role.READ) for role in roles)
+
+    def _role_of(self, change: Change, unit: str, tensors: Sequence[Tensor], is_beside_a_constant: bool) -> Role:
+        thing, variables = change.node.thing, list(filter(self._is_variable, tensors))
+        if change.is_in_place:
+            if isinstance(thing, Tensor):  # One that `forward` has made is a sum in this pass, and any other a tally.
+                return Role.CACHE if self._at_start(thing) else Role.READ
+            is_a_tally = isinstance(thing, numpy.ndarray) or type(thing).__name__ == "count"
+            return Role.READ if not is_a_tally and self._is_shared(change, unit) else Role.CACHE
+        is_direct = _module_of(change) is not None
+        if not is_direct and is_beside_a_constant and not variables:
+            return Role.CACHE
+        has_gradient, is_named = any(one.grad_fn for one in tensors), self._state.is_named(change.place)
+        if not (is_direct or change.is_global) and is_named:  # No read of a plain object's attribute can be seen.
+            is_a_setting = not any(type(one) is int or is_fraction(one) for one in change.added()) and not tensors
+            if has_gradient or (is_a_setting and change.name is not None):
+                return Role.READ
+        is_small = all(one.numel() <= FEW_ELEMENTS for one in tensors)
+        is_a_weight = change.name == "weight" and is_direct  # As `weight_norm` and pruning compute it in each pass.
+        may_be_wanted = is_small or ((is_named or self._is_shared(change, unit)) and not is_a_weight)
+        is_a_history = change.name is None and not has_gradient
+        return Role.VARIABLE if variables and may_be_wanted and not is_a_history else Role.HIDDEN
+
+    def _is_shared(self, change: Change, unit: str) -> bool:
+        return is_shared(change.node, path_of(unit), self._state.reach)
+
+    def with_roles(self, outline: Outline, used: Set[str], used_within_calls: Set[str]) -> Outline:
+        """Takes the names of the values that any call has used, and of those that were not among its arguments."""
+        roles = dict(outline.roles)
+        for name, found in self._found.items():
+            is_used = found.own_values & used or found.values & used_within_calls
+            role = Role.READ if is_used or found.attribute in self._reads else found.role
+            roles[name] = max(role, roles.get(name, role), key=_BY_STRENGTH.index)
+        places = dict(outline.places)
+        for unit, own in self._places.items():
+            places[unit] = tuple(one for one in dict.fromkeys((*places.get(unit, ()), *own)) if one[0] != "(globals)")
+        lasting = {name_of(one.place) for one in self._journal.values() if not is_same(one.old, one.new)}
+        reads = outline.reads.union(name for _, name in self._reads)
+        return msgspec.structs.replace(
+            outline, places=places, roles=roles, lasting=outline.lasting | lasting, reads=reads
+        )
+
+
+def _module_of(change: Change) -> nn.Module | None:
+    """If the change is of a module's attribute, or of the items of a container in one."""
+    owner = change.node if change.name is not None else change.node.parent
+    return owner.thing if owner and isinstance(owner.thing, nn.Module) and not change.is_global else None
