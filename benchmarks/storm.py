@@ -74,7 +74,7 @@ class Outcome:
 
 def flags_of(seed: int) -> tuple[str, list[str]]:
     """A seed's job and flags. Twelve consecutive seeds cover every combination of job, backend and fault mix."""
-    job, exchange = list(JOBS)[seed % 3], ("zeromq", "torch")[seed % 2]
+    job, exchange = list(JOBS)[seed % 3], ("zeromq", "torch-insecure")[seed % 2]
     flags = [f"--seed={seed}", f"--exchange={exchange}", f"--stages={(2, 2, 3, 1, 2)[seed % 5]}"]
     if seed >= TWO_WAY:
         flags += ["--schedule=two-way", "--workers=8", f"--stages={(4, 2)[seed // 3 % 2]}"]

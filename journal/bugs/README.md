@@ -431,6 +431,7 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 | [One forged answer from etcd crashed every host, or left them without a coordinator for good](junk-from-etcd-ends-every-host.md) | fixed |
 | [Two copies of one run's directory have the same keys](copies-of-a-run-share-their-keys.md) | fixed |
 | [Two swapped TCP connections changed the trained weights, with no token and no warning](message-reaches-the-wrong-worker.md) | fixed |
+| [With `--exchange torch`, whoever reached Gloo's port could pose as a member](gloo-is-open-to-the-network.md) | fixed |
 
 ## Crash or hang
 
@@ -481,7 +482,8 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 | [A host that was cut off from all others could keep the run paused for ever](cut-off-host-outlasts-the-others.md) | fixed |
 | [A host that woke after --from-save made the run fail with "the checkpoint is damaged"](old-host-fails-the-run-after-from-save.md) | fixed |
 | [Healthy hosts crashed when the network returned](agent-reads-a-closed-line.md) | fixed |
-| [A host waited in silence if its first load of the job hung](first-load-of-the-job-hangs.md) | **open** |
+| [A host waited in silence if its first load of the job hung](first-load-of-the-job-hangs.md) | fixed |
+| [A restore over a thin link choked on its own repeats](restore-chokes-on-its-own-repeats.md) | fixed |
 | [A host whose terminal had closed exited as if its job had failed](closed-terminal-changes-the-status.md) | fixed |
 | [A job that failed to load only in the workers left the run paused for ever](failed-loads-pause-for-ever.md) | fixed |
 | [A job that mapped one of its functions over spawned processes hung every command](spawned-pool-hangs.md) | fixed |
@@ -559,6 +561,7 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 
 | bug | status |
 |---|---|
+| [Each checkpoint waited for one delete after another](checkpoints-wait-for-deletes-in-a-row.md) | fixed |
 | [On busy hosts, a dead worker's last sighting moved forward, and its eviction was late](sightings-grow-younger.md) | fixed |
 | [The export lacks the extra state of a `model` itself](export-lacks-the-model-s-extra-state.md) | fixed |
 | [A run that was extended kept the rate that its scheduler had for the step after the end](next-rate-outlives-a-new-end.md) | fixed |

@@ -343,7 +343,7 @@ def stop_and_resume_with_gloo(run: Run) -> None:
     run.save()
     run.stop(Kind.TERM, HOSTS, 6)
     run.t = 26.1
-    run.start(HOSTS, "--exchange=torch")
+    run.start(HOSTS, "--exchange=torch-insecure")
     run.emit("warning", message="without encryption")
     run.restore(30)
 

@@ -1,13 +1,17 @@
 """What a clean-up gives up in a store that has no room, and what it never does."""
 
+import threading
+
 import pytest
 
 from tests.checkpoint.test_timelines import save, seq
 from tests.simulation.store import Files
+from tests.support.harness import PATIENCE
 from unbroken.checkpoint import attempts, catalog
 from unbroken.checkpoint.ledger import Ledger
 from unbroken.checkpoint.ledger.entries import entry_path
 from unbroken.checkpoint.store.base import NoRoom, OverQuota
+from unbroken.comm.system import REAL_SYSTEM
 from unbroken.coordinator.room import RoomForAStop
 
 
@@ -95,3 +99,16 @@ def test_a_stop_deletes_only_after_a_clean_up_has_not_helped_and_at_most_twice()
         room.cleaned_up(room.at_most, now)
         limits.append(checkpoints := room.at_most or checkpoints)
     assert limits == [9, 8, 7, 7, 7]
+
+
+def test_a_clean_up_deletes_side_by_side() -> None:
+    def delete_with_another(path: str) -> None:
+        if not is_first.acquire(blocking=False):
+            met.set()
+        assert met.wait(PATIENCE)
+        files.data.pop(path)
+
+    files, is_first, met = _saved(100, 200, 300), threading.Lock(), threading.Event()
+    files.delete = delete_with_another
+    attempts.clean_up(Ledger(files), seq(0, 301), attempts.Retention(at_most=2), system=REAL_SYSTEM)
+    assert met.is_set() and len({path.rpartition("/")[0] for path in files.list("saves")}) == 2

@@ -1,9 +1,12 @@
 """A store that is slow is not taken for one that is silent."""
 
+import itertools
 import queue
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -12,7 +15,8 @@ from tests.support.harness import PATIENCE
 from tests.support.servers import S3Server, eventually
 from unbroken.checkpoint.store import StoreError, open_store
 from unbroken.checkpoint.store.s3 import S3Store
-from unbroken.checkpoint.store.timeouts import MAX_READS, CancellableStore, ReadThreads, StoreWatchdog
+from unbroken.checkpoint.store.timeouts import MAX_READS, CancellableStore, ReadThreads, RepeatingStore, StoreWatchdog
+from unbroken.comm.optional_work import Late, note_progress
 
 
 def test_long_work_is_trouble_only_once_the_store_stops_answering(
@@ -74,3 +78,24 @@ def test_attempts_at_a_store_that_hangs_leave_only_so_many_threads(
         s3.thaw()
         with closing(CancellableStore(store, readers, PATIENCE)) as impatient:
             assert impatient.get("shard") == b"bits"
+
+
+def test_reads_that_get_on_are_not_given_up_and_their_repeats_are_cancelled(tmp_path: Path) -> None:
+    """Each takes ten times its limit. The repeat never ends by itself."""
+
+    def read(path: str) -> str:
+        is_a_repeat = path in begun
+        begun.append(path)
+        try:
+            for _ in itertools.count() if is_a_repeat else range(500):
+                note_progress()
+                time.sleep(0.01)
+        except Late:
+            cancelled.append(path)
+        return path
+
+    begun, cancelled, store = [], [], RepeatingStore(open_store(str(tmp_path)), 0.5, threads=ReadThreads())
+    with ThreadPoolExecutor(4) as readers:
+        answers = list(readers.map(lambda path: store.ask("read", path, partial(read, path))[0], "abcd"))
+    assert answers == list("abcd") and len(begun) > 4
+    eventually(lambda: sorted(cancelled) == sorted(begun[4:]), "the repeats to be cancelled")

@@ -377,7 +377,7 @@ def test_a_survivor_killed_as_it_links_after_a_crash(tmp_path: Path) -> None:
 
 def test_a_host_cut_off_in_a_transfer_is_evicted_and_returns(tmp_path: Path) -> None:
     given = {"job": VARIED, "steps": 60, "micro_batches": 4, "ballast": BALLAST}
-    with cluster(tmp_path, [2, 1, 1], *TWO_STAGES, **given) as c:
+    with cluster(tmp_path, [2, 1, 1], *TWO_STAGES, "--exchange", "torch-insecure", **given) as c:
         watcher, victim = c.hosts[0], c.pid(2)
         since, frozen = len(watcher.events), c.trial.arm("gloo-receive", "freeze", only=victim).fired()
         eventually(lambda: psutil.Process(victim).status() == psutil.STATUS_STOPPED, "the receiver to stop")

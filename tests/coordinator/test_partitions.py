@@ -19,7 +19,7 @@ def stays_as_it_is(host: Command, workers: int) -> None:
     assert host.all("layout")[-1] == layout
 
 
-@pytest.mark.parametrize("exchange", ["zeromq", "torch"])
+@pytest.mark.parametrize("exchange", ["zeromq", "torch-insecure"])
 def test_a_host_cut_off_both_ways_or_one_way_is_evicted_and_returns(tmp_path: Path, exchange: str) -> None:
     with cluster(tmp_path, [1, 1, 1], "--max-stages", 1, "--exchange", exchange) as c:
         watcher = c.hosts[0]
@@ -35,7 +35,7 @@ def test_a_host_cut_off_both_ways_or_one_way_is_evicted_and_returns(tmp_path: Pa
             assert evictions(watcher, since).keys() == {c.pid(victim)}
 
 
-@pytest.mark.parametrize("exchange", ["zeromq", "torch"])
+@pytest.mark.parametrize("exchange", ["zeromq", "torch-insecure"])
 def test_cuts_between_workers_evict_as_few_workers_as_possible(tmp_path: Path, exchange: str) -> None:
     with cluster(tmp_path, [0, 1, 1, 1], "--max-stages", 1, "--exchange", exchange) as c:
         watcher = c.hosts[0]

@@ -21,8 +21,9 @@ from typing import Any
 import pytest
 
 from tests.support.fault_trial import DEADLINE, JOB, Trial, boss, evicted_in_time, evictions, pids, settled
-from tests.support.harness import PATIENCE
+from tests.support.harness import PATIENCE, unbroken
 from tests.support.servers import eventually
+from unbroken.agent.processes.idle_load import IdleLoad
 from unbroken.comm.timings import FIRST_CALL
 from unbroken.numerics.names import BETWEEN_CALLS
 from unbroken.worker.spot_checks import _Copy
@@ -154,20 +155,19 @@ def test_a_host_says_where_its_first_load_of_the_job_hangs_until_a_signal_ends_i
     eventually(lambda: not Path(f"/proc/{loader}").exists(), "the end of the process that hangs")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/first-load-of-the-job-hangs.md")
-def test_a_first_load_that_hangs_is_begun_again(tmp_path: Path) -> None:
-    """Twenty explanations stand for over an hour."""
+def test_a_host_whose_first_load_of_the_job_stays_idle_exits(tmp_path: Path) -> None:
     (job := tmp_path / "job.py").write_text("import time\ntime.sleep(10**6)\n")
-    play = "from unbroken.agent.processes import fork_client as c; c._EXPLAIN_SECONDS = c._LONGEST_SILENCE = 0.1\n"
-    words = [sys.executable, "-c", f"{play}from unbroken.cli.main import main; main()", "run", job]
-    words += ["--dir", tmp_path / "run", "--json"]
-    with (errors := tmp_path / "errors").open("w") as file, subprocess.Popen(words, stderr=file) as host:
-        try:
-            eventually(lambda: errors.read_text().count("is still loading") >= 20, "twenty explanations")
-        finally:
-            host.terminate()
-    if len(set(re.findall(r"process (\d+) is still", errors.read_text()))) == 1:
-        pytest.fail("the host never gave up on its first process")
+    errors = unbroken("run", job, "--dir", tmp_path / "run", "--json", "--load-timeout", 4, status=1).errors
+    assert "longer --load-timeout" in errors and "Traceback" not in errors
+
+
+def test_a_first_load_that_computes_has_no_limit() -> None:
+    load, end = IdleLoad(os.getpid(), 1.0), time.process_time()
+    for tick in range(40):
+        end += 0.01
+        while time.process_time() < end:
+            pass
+        assert not load.has_hung(tick / 10)
 
 
 def test_nobody_waits_for_a_host_whose_main_process_is_frozen(tmp_path: Path) -> None:

@@ -286,3 +286,21 @@ def test_a_head_start_takes_on_the_checks_of_its_layout(trainer: Trainer) -> Non
     forecast = m.Assign(seq, m.RecentHistory(), LAYOUT, addresses, 0, {}, (), checks_all=True)
     assert trainer.perform(LoadEarly(seq, forecast)).problem is None
     assert trainer.spot_checks.checks_all
+
+
+@pytest.mark.parametrize(
+    ("exchange", "peer", "uses_gloo"),
+    [("torch", "127.0.0.2:1", True), ("torch", "192.0.2.1:1", False), ("torch-insecure", "192.0.2.1:1", True)],
+)
+def test_gloo_is_opened_to_other_machines_only_on_purpose(
+    trainer: Trainer, exchange: str, peer: str, uses_gloo: bool
+) -> None:
+    """The peer has no place in the layout, so nothing dials it."""
+    trainer.settings = msgspec.structs.replace(trainer.settings, exchange=exchange)
+    trainer.backend = gloo = Mock(wraps=trainer.backend)
+    seq, state = quiesce(trainer, 2), trainer.replica.state_hashes
+    addresses = {ME: trainer.transport.address, "peer": peer}
+    assert not trainer.perform(
+        Load(seq, m.Assign(seq, m.RecentHistory(), LAYOUT, addresses, 0, state.digests, ()))
+    ).problem
+    assert gloo.open.called == uses_gloo

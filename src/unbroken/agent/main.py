@@ -177,9 +177,15 @@ def _report_the_stop(host: Host) -> int:
 def _warn_of_risks(host: Host) -> None:
     for warning in host.held_warnings:
         host.feed.warn(warning)
-    if (exchange := host.settings.exchange) != "zeromq":
+    if host.settings.exchange == "torch":
         host.feed.warn(
-            f"--exchange {exchange} sends activations and gradients without encryption or authentication. "
+            "--exchange torch sends tensors without encryption or authentication, so it is used only while all workers "
+            "have loopback addresses. Otherwise the run uses --exchange zeromq, which gives the same bits. "
+            "For a network that you trust, give --exchange torch-insecure."
+        )
+    elif host.settings.exchange == "torch-insecure":
+        host.feed.warn(
+            "--exchange torch-insecure sends activations and gradients without encryption or authentication. "
             "Use it only on a network that you trust, or use --exchange zeromq (see SECURITY.md)."
         )
     is_users_own = not (host.is_local or host.settings.etcd.startswith(token_certificate.SCHEME))

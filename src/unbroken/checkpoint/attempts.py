@@ -40,13 +40,16 @@ from unbroken.checkpoint.manifest import (
 from unbroken.checkpoint.retention import indispensable, to_keep
 from unbroken.checkpoint.store import NoRoom, Store, StoreError
 from unbroken.checkpoint.store.base import OverQuota
+from unbroken.checkpoint.store.side_by_side import side_by_side
 from unbroken.comm.messages import SequenceNumber, timeline_of
 from unbroken.comm.settings import DOUBT_STEPS, FEWEST_KEPT, KEPT
+from unbroken.comm.system import System
 from unbroken.errors import Damaged
 from unbroken.numerics.digests import digest
 
 ABORTED = 0
 """What `commit` gives for an attempt that cannot count, in place of the newest saved step. No checkpoint has step 0."""
+_DELETES_PER_FENCE = 128
 
 
 class Retention(NamedTuple):
@@ -146,11 +149,13 @@ def clean_up(
     retention: Retention = Retention(),  # noqa: B008
     given_up: Collection[tuple[int, SequenceNumber]] = (),
     first: Decide = lambda _: (),
+    system: System | None = None,
 ) -> None:
     """Deletes all files but those of the kept checkpoints, the `current` attempt, and later coordinators' attempts.
 
     The attempts that are `given_up`, each a step and a sequence number, go too. The changes of `first` take effect
     in the same entry, before the pruning: a full store may have room for only one entry.
+    With a `system`, files are deleted side by side, on its threads.
     """
     files = ledger.store.list("saves")  # Before the ledger is read, so that it knows the timelines of all these files.
     earlier = sorted({one for one in map(attempt_of, files) if one and one[1] < current}.union(given_up))
@@ -165,9 +170,9 @@ def clean_up(
     try:
         state = ledger.update(decide)
     except NoRoom:  # What the ledger has given up already may make the room.
-        _delete_unneeded(ledger, ledger.update(lambda _: ()), files)
+        _delete_unneeded(ledger, ledger.update(lambda _: ()), files, system)
         state = _append_to_a_full_store(ledger, decide, files)
-    _delete_unneeded(ledger, state, files)
+    _delete_unneeded(ledger, state, files, system)
 
 
 def _append_to_a_full_store(ledger: Ledger, decide: Decide, files: list[str]) -> LedgerState:
@@ -284,7 +289,7 @@ def _pruning(ledger: Ledger, state: LedgerState, retention: Retention) -> list[c
     return [c.Prune(pruned)] if pruned else []
 
 
-def _delete_unneeded(ledger: Ledger, state: LedgerState, files: list[str]) -> None:
+def _delete_unneeded(ledger: Ledger, state: LedgerState, files: list[str], system: System | None) -> None:
     """`files` were listed before `state` was read, and `state` is durable."""
     # Old permanent checkpoints have long been tidied, and reading all their manifests would take ever longer.
     settled = {save.step for save in state.checkpoints[:-KEPT] if save.is_permanent}
@@ -295,10 +300,14 @@ def _delete_unneeded(ledger: Ledger, state: LedgerState, files: list[str]) -> No
             needed |= {save.manifest, *(shard.path for shard in catalog.manifest_of(ledger.store, save).shards)}
         except Damaged:
             needed |= {path for path in files if step_of(path) == save.step}
-    store = FencedStore(ledger)
-    for path in files:
-        if path not in needed and _can_never_count(state, path):
-            store.delete(path)
+    unneeded = [path for path in files if path not in needed and _can_never_count(state, path)]
+    if system is None:
+        for path in unneeded:
+            FencedStore(ledger).delete(path)
+        return
+    for first in range(0, len(unneeded), _DELETES_PER_FENCE):
+        ledger.read()  # The fence. These deletes are safe at any later time, so it only ends useless work.
+        side_by_side(system, ledger.store.delete, unneeded[first : first + _DELETES_PER_FENCE])
 
 
 def _can_never_count(state: LedgerState, path: str) -> bool:

@@ -168,7 +168,7 @@ class EmergencyCheckpoints:
         attempts.commit(self.ledger, manifest, seq, retention=None, just_read=state, is_for_a_stop=True)
         state = self.ledger.last_read or state
         if len(attempts.prunable_steps(state)) > (state.keep.saves if state.keep else KEPT) + 1:  # After two in a row.
-            attempts.clean_up(self.ledger, seq, self._retention(state))
+            attempts.clean_up(self.ledger, seq, self._retention(state), system=self._system)
 
     def make_room(self, step: int) -> None:
         """The store has refused a write. This gives up the attempts that cannot help, and next time a checkpoint."""
@@ -181,7 +181,9 @@ class EmergencyCheckpoints:
         count = len(attempts.prunable_steps(state))
         at_most = fewer_for_a_stop(counts[0], count) if count in counts else 0
         counts.append(count)
-        attempts.clean_up(self.ledger, m.SequenceNumber(0, 0), self._retention(state, at_most), obstacles)
+        attempts.clean_up(
+            self.ledger, m.SequenceNumber(0, 0), self._retention(state, at_most), obstacles, system=self._system
+        )
 
     def _retention(self, state: LedgerState, at_most: int = 0) -> attempts.Retention:
         return attempts.retention_for_a_worker(state)._replace(reserve=read_reserve(self._store), at_most=at_most)

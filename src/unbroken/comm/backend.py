@@ -4,15 +4,27 @@
 messages and heartbeats go through the `Transport`, and a received tensor is taken from there by its key.
 """
 
-from collections.abc import Sequence
+import re
+from collections.abc import Iterable, Sequence
 
 import torch
 
 from unbroken.comm.all_reduce import AllReduce
+from unbroken.comm.settings import BackendName
 from unbroken.comm.transport import Key, Transport
 from unbroken.numerics.accumulator import Bucket
 from unbroken.numerics.tensors import Tensors
 from unbroken.plan.butterfly import Places
+
+
+def is_loopback(host: str) -> bool:
+    """By the text alone, so that all workers get the same answer."""
+    return bool(re.fullmatch(r"localhost|127(\.\d+){3}", host))
+
+
+def is_exposed(exchange: BackendName, addresses: Iterable[str]) -> bool:
+    """Whether `--exchange torch` would open Gloo, which lets anyone in, to other machines. The default is then used."""
+    return exchange == "torch" and not all(is_loopback(address.rpartition(":")[0]) for address in addresses)
 
 
 class Backend:

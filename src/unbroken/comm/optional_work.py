@@ -10,6 +10,7 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from contextlib import contextmanager
+from contextvars import ContextVar
 from functools import partial
 from typing import Any, TypeVar
 
@@ -40,13 +41,16 @@ class Work(Future[T]):
     def __init__(self, system: System) -> None:
         super().__init__()
         self._system, self._ended = system, system.Event()
-        self._pieces, self._is_given_up = 0, False
+        self.pieces, self._is_given_up = 0, False
 
     def progress(self) -> None:
         """The work calls this after each piece. It raises `Late` if nobody waits for the rest."""
-        self._pieces += 1
+        self.pieces += 1
         if self._is_given_up:
             raise Late("The work has been given up.")
+
+    def give_up(self) -> None:
+        self._is_given_up = True
 
     def outcome(self, patience: float | None = None) -> T:
         """Returns the work's result, or raises its error.
@@ -57,21 +61,33 @@ class Work(Future[T]):
         while not self.done():
             if patience is None:
                 self._ended.wait(_WAKE_SECONDS)
-            elif not wait_awake(partial(self._has_news, self._pieces), patience, self._system):
-                self._is_given_up = True
+            elif not wait_awake(partial(self._has_news, self.pieces), patience, self._system):
+                self.give_up()
                 raise Late(f"The work has made no progress for {patience:.1f} s.")
         return self.result()
 
     def run(self, unstarted: list[Callable[[Callable[[], None]], T]]) -> None:
         """The work comes in a list, so that its data is freed before the caller goes on."""
+        outer = _running.set(self)
         try:
             self.set_result(unstarted.pop()(self.progress))
         except Exception as error:
             self.set_exception(error)
+        finally:
+            _running.reset(outer)
         self._ended.set()
 
     def _has_news(self, pieces: int, seconds: float) -> bool:
-        return self._ended.wait(seconds) or self._pieces != pieces
+        return self._ended.wait(seconds) or self.pieces != pieces
+
+
+_running: ContextVar[Work[Any] | None] = ContextVar("running", default=None)
+
+
+def note_progress() -> None:
+    """`Work.progress` of the work that this thread runs, if any. It is for code below an interface like `Store`."""
+    if work := _running.get():
+        work.progress()
 
 
 def begin(

@@ -7,7 +7,8 @@ import msgspec
 from unbroken.numerics.job_file import JobFile
 from unbroken.plan.layout import LayoutConfig
 
-BackendName = Literal["zeromq", "torch"]
+LOAD_TIMEOUT = 3600.0
+BackendName = Literal["zeromq", "torch", "torch-insecure"]
 Checks = Literal["sampled", "all"]
 KEPT, FEWEST_KEPT = 4, 3
 """How many checkpoints a run keeps by default, and at least. See checkpoint/retention.py."""
@@ -102,6 +103,8 @@ class Settings(msgspec.Struct, frozen=True):
     """With GPUs, the bytes of the host's memory that each worker may use. To the worker, those that are spare."""
     machine: str = ""
     """Empty if the host name is the machine's name."""
+    load_timeout: float = LOAD_TIMEOUT
+    """Seconds for which the first load of the job may be idle."""
     rack: str = ""
     site: str = ""
 

@@ -409,7 +409,8 @@ class StorageThread:
                 if failure := in_doubt.standing(ledger.read()):
                     self._post(partial(self._coordinator.found_doubt, failure))
                 else:
-                    attempts.clean_up(ledger, request.seq, self._retention(store, request)._replace(at_most=at_most))
+                    retention = self._retention(store, request)._replace(at_most=at_most)
+                    attempts.clean_up(ledger, request.seq, retention, system=REAL_SYSTEM)
                     self._post(partial(self._coordinator.cleaned_up, request.seq, None))
             except WentBack:
                 self._post(self._coordinator.went_back)

@@ -97,7 +97,7 @@ def work(
     profile, deadline = preflight.profile, settings.deadline
     network = Network(Keys(credentials.token, credentials.run, credentials.launch), settings)
     transport = Transport(network, name, deadline)
-    backend = TorchBackend(transport, deadline) if settings.exchange == "torch" else ZeroMQBackend(transport)
+    backend = ZeroMQBackend(transport) if settings.exchange == "zeromq" else TorchBackend(transport, deadline)
     peer = m.Peer(
         name,
         socket.gethostname(),

@@ -13,7 +13,7 @@ from unbroken.checkpoint.store import StoreError
 from unbroken.checkpoint.store.base import Unreadable
 from unbroken.checkpoint.writer import Writer
 from unbroken.comm import messages as m
-from unbroken.comm.backend import Backend, ZeroMQBackend
+from unbroken.comm.backend import Backend, ZeroMQBackend, is_exposed
 from unbroken.comm.distributed.group import GroupFailed
 from unbroken.comm.frames import Malformed
 from unbroken.comm.optional_work import OUT_OF_FILES
@@ -342,10 +342,11 @@ class Trainer:
         replica, transport, generation = self.replica, self.transport, command.seq.generation
         loader.run(self.reader, self.writer, self.trace)
         self.data.ignore_other_files()
-        if command.force_zeromq or not loader.layers:
+        uses_zeromq = command.force_zeromq or is_exposed(self.settings.exchange, command.addresses.values())
+        if uses_zeromq or not loader.layers:
             self.backend.release()
         if loader.layers:
-            backend = ZeroMQBackend(transport) if command.force_zeromq else self.backend
+            backend = ZeroMQBackend(transport) if uses_zeromq else self.backend
             self.stage = self.runtime(command, replica, transport, backend, self.settings, self.trace)
             self._stage_index, self.stage.between_passes = self.stage.index, self._send_snapshots
             transport.connect(generation, command.addresses, loader.peers | self.stage.peers())

@@ -124,7 +124,7 @@ def cluster_episodes(config: Config, random: Random) -> Episodes:
         "gloo": (
             110,
             [
-                Injection(term, 12, hosts, flags=["--exchange=torch"]),
+                Injection(term, 12, hosts, flags=["--exchange=torch-insecure"]),
                 worker(freeze, 9, at=35),
                 worker(cut, 9, at=47, peers=everyone, direction="in"),
                 worker(Kind.BIT_FLIP, at=59),

@@ -19,9 +19,10 @@ from typing import Generic, Literal, TypeVar, cast
 import msgspec
 import psutil
 
+from unbroken.agent.processes.idle_load import IdleLoad
 from unbroken.agent.processes.job_processes import STARTED_BY, kill_with_descendants
 from unbroken.agent.processes.linux import die_with_parent, read_whole
-from unbroken.agent.processes.whereabouts import explain_wait
+from unbroken.agent.processes.whereabouts import describe_hang, explain_wait
 from unbroken.comm.messages import slot_number
 from unbroken.comm.settings import Credentials, InitFrom, Settings
 from unbroken.comm.system import STOP_SIGNALS
@@ -294,7 +295,8 @@ class ForkClient:
             open(create_memory_file("unbroken-place")) as place,
         ):
             child, began = self.start(role, answer.fileno(), place.fileno(), *descriptors), time.monotonic()
-            due = _EXPLAIN_SECONDS
+            due, limit = _EXPLAIN_SECONDS, role.settings.load_timeout
+            load = IdleLoad(child.pid, limit)
             while child.poll() is None:
                 time.sleep(_POLL_SECONDS)
                 if seconds := child.listen():
@@ -302,6 +304,8 @@ class ForkClient:
                 if (waited := time.monotonic() - began) > due:
                     explain_wait(place.fileno(), child.pid, waited)
                     due = waited + min(waited, _LONGEST_SILENCE)
+                if load.has_hung(waited) and (hang := describe_hang(place.fileno(), limit)):
+                    raise UnbrokenError(hang)  # Not a retry: the load may have left a lock, or half a cache.
             return read_whole(answer.fileno())
 
     def close(self) -> None:

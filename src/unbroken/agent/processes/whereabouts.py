@@ -63,6 +63,16 @@ def explain_wait(descriptor: int, pid: int, seconds: float) -> None:
             print(f"{text} It was last seen in:\n{places}" if places else text, file=sys.stderr, flush=True)
 
 
+def describe_hang(descriptor: int, seconds: float) -> str:
+    """Empty unless the process is within `noting_whereabouts`."""
+    activity, _, places = read_whole(descriptor).decode(errors="replace").partition("\n")
+    if not activity:
+        return ""
+    text = f"This host has not started: it has been idle for {seconds:g} s while {activity}. "
+    text += "If the job rightly waits so long, give a longer --load-timeout."
+    return f"{text} It was last seen in:\n{places}" if places else text
+
+
 def _places(thread: int) -> list[str]:
     """The outermost and the innermost calls that are not ours."""
     frames = [(frame, frame.f_lineno) for frame in reversed(stack_of(thread))]

@@ -28,6 +28,7 @@ from unbroken.checkpoint.store.base import (
 )
 from unbroken.checkpoint.store.owner_check import OwnerCheck
 from unbroken.checkpoint.store.refusals import Refusals
+from unbroken.comm.optional_work import note_progress
 from unbroken.errors import Refused
 
 if TYPE_CHECKING:
@@ -41,6 +42,7 @@ _BYTES_PER_SILENCE = 8 << 20
 # All writers upload their shards at once, so even a small one may queue for long. It gets at least so many silences.
 # A request that really hangs is repeated long before that, by timeouts.py.
 _SHARD_SILENCES = 16
+_CHUNK_BYTES = 256 << 10
 _MAX_PATIENCE = 16  # Timeouts double when one has struck, up to this factor.
 _DENIALS = (
     *("AccessDenied", "AllAccessDisabled", "InvalidAccessKeyId", "SignatureDoesNotMatch"),
@@ -83,7 +85,7 @@ class S3Store:
             if (found := self._find(path)) is None:
                 return None
             check_size(path, self._location, found.meta["size"], limit)
-            return bytes(found.bytes())
+            return _body(found)
 
     def get_part(self, path: str, size: int, start: int, stop: int) -> bytes | None:
         with self._request("read", path):
@@ -96,7 +98,7 @@ class S3Store:
                     check_exact_size(path, self._location, self._client().head(path)["size"], size)
                 raise
             check_exact_size(path, self._location, found.meta["size"], size)
-            return bytes(found.bytes())
+            return _body(found)
 
     def list_versions(self, folder: str) -> Sequence[tuple[str, int, str]]:
         """The path, the size and the ETag of each object."""
@@ -281,6 +283,17 @@ class S3Store:
         except (BaseError, OSError) as error:
             return _code(error) == "NoSuchKey"
         return True
+
+
+def _body(found: "GetResult") -> bytes:
+    """A large one comes in chunks, which show that the read gets on, and between which it can be given up."""
+    if found.range[1] - found.range[0] <= _CHUNK_BYTES:
+        return bytes(found.bytes())
+    chunks = []
+    for chunk in found.stream(_CHUNK_BYTES):
+        chunks.append(chunk)
+        note_progress()
+    return b"".join(chunks)
 
 
 def _silences(path: str, size: int) -> int:

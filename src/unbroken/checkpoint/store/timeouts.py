@@ -4,14 +4,15 @@ A store says nothing about a write until the write ends, and a hung mount has no
 outstanding, a watchdog probes the store with small reads. And a request that is late is sent again.
 """
 
+import threading
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from typing import NoReturn, TypeVar
 
 from unbroken.checkpoint.store.base import Data, Denied, NoHardLinks, Store, StoreError
-from unbroken.comm.optional_work import NoThread, begin, in_background
+from unbroken.comm.optional_work import NoThread, Work, begin, in_background
 from unbroken.comm.system import REAL_SYSTEM, System
 from unbroken.comm.timings import silence_limit
 from unbroken.errors import UnbrokenError
@@ -52,10 +53,12 @@ class ReadThreads:
         """The factor by which time limits are raised, for each kind of request and for whether it is large."""
         self.latency = 0.0
         """The seconds that a watchdog has lately seen a small request take."""
+        self.may_race = threading.Lock()
+        """Held while a request that makes progress has a repeat. More would only take a thin link from each other."""
         self._unanswered: dict[str, tuple[int, float]] = {}
         """For each subject, and under "" for all: the requests since the last answer, and when the latest began."""
 
-    def start(self, request: Callable[[], T], subject: str = "", or_here: bool = False) -> Future[T] | None:
+    def start(self, request: Callable[[], T], subject: str = "", or_here: bool = False) -> Work[T] | None:
         """Starts `request`. Returns None and starts nothing if too many have hung since the last one returned.
 
         Those of one `subject` also count by themselves, since one file can hang for good while others are answered.
@@ -146,7 +149,7 @@ def give_up(error: StoreError, _: float) -> NoReturn:
     raise error
 
 
-def _best_answer(copies: Iterable[Future[T]]) -> Future[T] | None:
+def _best_answer(copies: Iterable[Work[T]]) -> Work[T] | None:
     return min((copy for copy in copies if copy.done()), key=lambda copy: bool(copy.exception()), default=None)
 
 
@@ -156,6 +159,8 @@ class RepeatingStore:
     The first success counts, so a slow store loses no work. The other copies may still arrive at any time, as when a
     gateway repeats a request, which the `Store` interface allows for. If the repeats are late too, `on_overdue` is
     called again and again, with the seconds waited. It may raise, to end the wait.
+
+    A read that reports progress is never overdue. When the wait ends, such reads are cancelled.
     """
 
     def __init__(
@@ -188,26 +193,43 @@ class RepeatingStore:
 
     def ask(self, verb: str, path: str, request: Callable[[], T], size: int = 0) -> tuple[T, bool]:
         """Returns the first answer to a `request` that moves `size` bytes, and whether it was repeated."""
+        with ExitStack() as at_the_end:
+            return self._ask(verb, path, request, size, at_the_end)
+
+    def _ask(self, verb: str, path: str, request: Callable[[], T], size: int, at_the_end: ExitStack) -> tuple[T, bool]:
         threads, kind = self._threads, (verb, size > _BYTES_PER_SECOND)
         usual, slowness = self._seconds + size / _BYTES_PER_SECOND, threads.slowness.get(kind, 1.0)
         limit, done = usual * slowness, threads.system.Event()
-        sent: dict[Future[T], float] = {}
+        sent: dict[Work[T], float] = {}
         waited = due = 0.0  # Counted in polls, so that a freeze of this process is not held against the store.
+        pieces, progressed = 0, 0.0
 
         def take(copy: Future[T]) -> None:
             # An error waits for the other copies, which may be its cause, as when they take the last room.
             if not copy.exception() or all(other.done() for other in list(sent)):
                 done.set()
 
+        def may_repeat() -> bool:
+            """One connection may trickle by itself, so even a read that gets on may have one repeat."""
+            if not pieces or waited - progressed > limit:
+                return True
+            if len(sent) > 1 or not threads.may_race.acquire(blocking=False):
+                return False
+            at_the_end.callback(threads.may_race.release)
+            return True
+
         while True:
-            if waited >= due and (copy := threads.start(request, f"{verb} {path}", or_here=not sent)):
+            if waited >= due and may_repeat() and (copy := threads.start(request, f"{verb} {path}", or_here=not sent)):
                 sent[copy], due = waited, max(limit, 2 * waited)
+                at_the_end.callback(copy.give_up)
                 copy.add_done_callback(take)
             if done.wait(self._poll_seconds):
                 break
             waited += self._poll_seconds
             self._while_waiting()
-            if waited > _OVERDUE * limit:
+            if (so_far := sum(copy.pieces for copy in sent)) > pieces:
+                pieces, progressed = so_far, waited
+            if waited - progressed > _OVERDUE * limit:
                 threads.slowness[kind] = 2 * slowness  # So a caller that gives up gets through a slow store at last.
                 if answer := _best_answer(sent):
                     sent.clear()
