@@ -31,7 +31,8 @@ So the own share's room on the disk comes back when all of it is uploaded. The p
 | A thread for a copy to the disk | The copy goes to memory, or is left out. A hung disk must not hold the training thread. |
 | The thread for a stop's checkpoint | It is started with the worker. |
 | Memory for a shard that the disk has not taken | The shard is given up. A peer writes it, or the attempt is aborted. |
-| A file, in a task other than an update | The step is interrupted and tried again, as after a lost message. |
+| A file, in a task other than an update | The step is tried again, as after an error of the data's store. After 12 deadlines the worker ends, since only a restart frees files that have leaked. |
 
 If the job's own code cannot open a file, that is still an error of the job's, which ends the run after three attempts, with a checkpoint.
+We first reported the shortage as a lost message. After ten of those the run gives up a worker's state as out of reach, which cost three replicas a restore.
 Our first test set the limit on files to 0. ZeroMQ aborts then, since `poll` refuses more descriptors than the limit. No real shortage does that.

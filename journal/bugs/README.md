@@ -413,6 +413,7 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 | [`verify` passed a run whose older checkpoint had been deleted with its folder](verify-misses-a-deleted-older-checkpoint.md) | fixed |
 | [verify failed a mended run for good, if a spot check had failed after the run's end](retracted-finish-fails-verify.md) | fixed |
 | [A state hash does not cover the shape of an optimizer's tensor](shape-of-an-optimizer-s-tensor.md) | not a bug |
+| [A bit that flips during an update gets a valid hash, if no replica makes that update](flip-in-an-update.md) | **open** |
 | [A restore kept the later values of `unchecked` attributes](restore-keeps-unchecked-attributes.md) | fixed |
 
 ## Security

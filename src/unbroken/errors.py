@@ -12,6 +12,8 @@ DEVICE_FAILED = os.EX_IOERR
 """Likewise for `DeviceFailed`."""
 DATA_STORE = "a read from the store of the data"
 """Stands for any call that has raised `DataAway`."""
+OPENING_A_FILE = "an attempt to open a file"
+"""Stands for a call of our own that has found no free descriptor."""
 _MAX_TEXT = 20_000  # Characters of the user's traceback. It travels in every report of its worker.
 
 

@@ -1,7 +1,9 @@
 """One worker's `Trainer` in the test's own process, given its tasks in orders that real faults seldom produce."""
 
 import dataclasses
+import errno
 import gc
+import itertools
 import socket
 import weakref
 from collections.abc import Iterator
@@ -26,12 +28,14 @@ from unbroken.comm.settings import Cadence, Settings
 from unbroken.comm.sockets import Keys, Network
 from unbroken.comm.transport import Transport
 from unbroken.device.arithmetic import Arithmetic
+from unbroken.errors import OPENING_A_FILE
 from unbroken.numerics import reference
 from unbroken.numerics.batches import data_order
 from unbroken.numerics.job_file import JobFile
 from unbroken.numerics.miniatures import trial_settings
 from unbroken.numerics.model import empty_model
 from unbroken.numerics.rate_hashes import WIDTH, RateHashes
+from unbroken.numerics.step import Step
 from unbroken.numerics.step_result import combine_step_stats
 from unbroken.plan.layout import Chunk, Layout, LayoutConfig
 from unbroken.preflight.profile import Cost, JobProfile, LayerProfile
@@ -304,3 +308,53 @@ def test_gloo_is_opened_to_other_machines_only_on_purpose(
         Load(seq, m.Assign(seq, m.RecentHistory(), LAYOUT, addresses, 0, state.digests, ()))
     ).problem
     assert gloo.open.called == uses_gloo
+
+
+def _layer_with_a_buffer(size: int) -> nn.Module:
+    layer = nn.Linear(3, 3)
+    layer.register_buffer("table", torch.ones(size))
+    return layer
+
+
+@pytest.mark.parametrize(
+    ("flipped", "size"),
+    [
+        ("table", 3),
+        ("table", 1 << 17),
+        pytest.param(
+            "weight",
+            3,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/flip-in-an-update.md"),
+        ),
+    ],
+)
+def test_a_bit_that_flips_during_an_update_gets_no_valid_hash(
+    trainer: Trainer, flipped: str, size: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def apply_and_flip(step: Step, result: object) -> None:
+        apply(step, result)
+        held = replica.model.layer_states["0"].weights()
+        next(held[name] for name in held if name.endswith(flipped)).data.view(torch.int32).view(-1)[0] ^= 1 << 20
+
+    replica, apply = trainer.replica, Step.apply
+    replica.clear()
+    replica.model = empty_model(dataclasses.replace(JOB, layers=[partial(_layer_with_a_buffer, size)] * 2))
+    load(trainer, 2)
+    monkeypatch.setattr(Step, "apply", apply_and_flip)
+    decision = decide(trainer, 2)
+    problem = trainer.perform(Apply(decision.voted_seq, decision)).problem
+    problem = problem or trainer.perform(Compute(m.SequenceNumber(2, 3), rescale=False)).problem
+    assert problem and problem.kind == "corrupt"
+
+
+def test_a_worker_without_files_keeps_its_state_until_only_a_restart_can_help(
+    trainer: Trainer, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    readings, task = itertools.count(0, trainer.settings.deadline), Compute(m.SequenceNumber(1, 2), rescale=False)
+    trainer.system = Mock(monotonic=lambda: next(readings))
+    monkeypatch.setattr(Step, "forward", Mock(side_effect=OSError(errno.EMFILE, "Too many open files")))
+    for _ in range(12):
+        outcome = trainer.perform(task)
+        assert outcome.state_hashes.digests and outcome.problem and outcome.problem.call == OPENING_A_FILE
+    with pytest.raises(OSError, match="Too many"):
+        trainer.perform(task)

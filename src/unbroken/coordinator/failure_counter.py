@@ -8,8 +8,9 @@ from collections.abc import Callable, Collection, Sequence, Set
 
 from unbroken.comm import messages as m
 from unbroken.coordinator.blame import Blame, attempts, sole_attempts
-from unbroken.errors import DATA_STORE
+from unbroken.errors import DATA_STORE, OPENING_A_FILE
 
+_NOT_THE_JOB_S = (DATA_STORE, OPENING_A_FILE)
 _LIMIT = 3
 """The job fails once one call has failed in this many attempts. Two would not do: the first and the last stage both
 load each example, and one short outage can hit them in turn."""
@@ -45,10 +46,10 @@ class FailureCounter:
 
     def exhausted(self, error: m.Fault) -> bool:
         """Whether the job has failed, now that this call has raised."""
-        if error.call == DATA_STORE:
+        if error.call in _NOT_THE_JOB_S:
             return False
         errors = [fault for fault in self._blame.faults if fault.kind == "raised" and fault.status == m.OPEN]
-        errors = [fault for fault in errors if fault.call != DATA_STORE]
+        errors = [fault for fault in errors if fault.call not in _NOT_THE_JOB_S]
         same_call = [fault for fault in errors if fault.call == error.call]
         # Even a host that is needed may have a lasting fault of its own, so if several raised, one does not count.
         excused = max((count for scope, count in sole_attempts(same_call).items() if scope[0] == m.HOST), default=0)

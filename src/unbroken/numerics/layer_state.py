@@ -293,11 +293,16 @@ class LayerState:
         return kept
 
     def frozen_places(self) -> set[Place]:
-        """The large parameters that no optimizer gets."""
-        if not self.hashes:
-            return set()
-        frozen = self.parameters.keys() - {trainable.name for trainable in self.trainables}
-        return {place_of(weight) for name in frozen if _is_large(weight := self.parameters[name].detach())}
+        """The large weights and buffers that no optimizer gets."""
+        return {place_of(tensor) for tensor in self._untrained() if _is_large(tensor)} if self.hashes else set()
+
+    def small_frozen_tensors(self) -> list[Tensor]:
+        """The other ones."""
+        return [tensor for tensor in self._untrained() if not _is_large(tensor)]
+
+    def _untrained(self) -> list[Tensor]:
+        trained = {trainable.name for trainable in self.trainables}
+        return [tensor for name, tensor in self._weights().items() if name not in trained]
 
     def hidden_from_passes(self) -> set[Place]:
         """The large tensors that only an update reads: those of PyTorch's own optimizers."""

@@ -19,9 +19,10 @@ from unbroken.comm.frames import Malformed
 from unbroken.comm.optional_work import OUT_OF_FILES
 from unbroken.comm.settings import Settings
 from unbroken.comm.system import REAL_SYSTEM, System
+from unbroken.comm.timings import Stopwatch
 from unbroken.comm.transport import Abandoned, Transport
 from unbroken.data.watch import DataWatch
-from unbroken.errors import CallRaised, Damaged, UnbrokenError
+from unbroken.errors import OPENING_A_FILE, CallRaised, Damaged, UnbrokenError
 from unbroken.numerics.step_result import StepStats
 from unbroken.worker.attempt import for_vote
 from unbroken.worker.catch_up import StateTransfer, advance_learner, become_learner
@@ -50,8 +51,8 @@ from unbroken.worker.trace import Trace
 from unbroken.worker.train_step import train_step
 from unbroken.worker.updates import UpdateLog
 
-_RETRY_SECONDS = 0.2
-"""The pause after a task that lacked a file, or the run would try again in a tight loop."""
+_SHORTAGE_DEADLINES = 12
+"""A worker that has made no vote for so long, for lack of files, ends. If they have leaked, only a restart helps."""
 
 
 class LoadGivenUp(BaseException):
@@ -85,6 +86,8 @@ class Trainer:
         """For traces. It outlives `stage`, since a decision can arrive after the worker has stopped."""
         self._learner_generation = -1
         """The last generation in which spare memory went to learners, and so was not free for a checkpoint."""
+        self._shortage: Stopwatch | None = None
+        """Runs from the first task since the last vote that has lacked a file."""
         self._expedited: deque[SendSnapshots] = deque()
 
     def expedite(self, tasks: Iterable[Task]) -> None:
@@ -115,15 +118,13 @@ class Trainer:
         except (Malformed, StoreError) as error:
             problem = m.Problem("store" if isinstance(error, StoreError) else "broken", str(error), generation)
         except OSError as error:
-            if error.errno not in OUT_OF_FILES or isinstance(task, Apply | Undo):
+            if isinstance(task, Apply | Undo) or not self._may_wait_for_files(error):
                 raise
             replica.attempt = self._prepared = None
             if isinstance(task, CatchUp):  # It may have been in an update.
                 self._drop_state()
-            problem = m.Problem(
-                "broken", f"it cannot open a file ({error.strerror}); check its `ulimit -n`", generation
-            )
-            self.system.sleep(_RETRY_SECONDS)
+            summary = f"{error.strerror}: see its `ulimit -n`."
+            problem = m.Problem("raised", summary, generation, step=retried_step, call=OPENING_A_FILE, summary=summary)
         except UnbrokenError as error:
             replica.attempt = self._prepared = None
             if isinstance(task, Apply | CatchUp) and not replica.state_hashes.digests:  # An update failed halfway.
@@ -138,6 +139,12 @@ class Trainer:
         progress = replica.attempt.progress() if replica.attempt and isinstance(task, Stop) else None
         logged, can_undo = tuple(replica.update_log.updates), self.earlier_state.precedes(replica.state_hashes)
         return Outcome(replica.state_hashes, vote, problem, progress, logged, can_undo)
+
+    def _may_wait_for_files(self, error: OSError) -> bool:
+        if error.errno not in OUT_OF_FILES:
+            return False
+        self._shortage = self._shortage or Stopwatch(_SHORTAGE_DEADLINES * self.settings.deadline)
+        return self._shortage.advance(self.system.monotonic()) < _SHORTAGE_DEADLINES * self.settings.deadline
 
     def _dispatch(self, task: Task) -> m.Vote | None:
         if isinstance(task, Compute) and task.disputed:  # For good, since padding that differed once will do so again.
@@ -192,7 +199,7 @@ class Trainer:
             vote = next(step)  # Runs all the passes and all-reduces.
         finally:
             self.spot_checks.withdraw_early_samples()
-        self._prepared = step
+        self._prepared, self._shortage = step, None
         return vote
 
     def _apply(self, decision: m.Decision) -> None:
