@@ -20,6 +20,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [gradient-sum.md](gradient-sum.md) | Gradients are summed as integers, so the order of the additions does not matter. |
 | [one-optimizer-per-layer.md](one-optimizer-per-layer.md) | Each layer has its own optimizer, so the result cannot depend on how the model was cut into stages. |
 | [sealed-update.md](sealed-update.md) | An update reads no other layer's values, and all that it can reach is saved or never changes. |
+| [sealed-after-step.md](sealed-after-step.md) | `after_step` reads only constants and its layer's state, and writes only the values of buffers. |
 | [prefetch.md](prefetch.md) | Token shards, mixtures, and why the process that loaded ahead was deleted. |
 | [mixtures.md](mixtures.md) | A mixture is told where it stands, and a fork goes on in each of its sources. |
 | [pinned-data.md](pinned-data.md) | Data is pinned by its contents when it is first used, so an edit cannot change the bits. |

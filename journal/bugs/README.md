@@ -167,6 +167,10 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 
 | bug | status |
 |---|---|
+| [`after_step` escaped the seal, so a resume had other bits](after-step-escapes-the-seal.md) | fixed |
+| [A skipped step was decided by a guess, and needed a new layout](skip-needed-a-new-layout.md) | fixed |
+| [A flipped bit in a rotary table trained wrong steps, and then ended the run](flip-in-a-constant.md) | fixed |
+| [After a flipped bit, `after_update` missed a step, or got only wrong weights](after-update-is-lost-with-a-corrupt-replica.md) | fixed |
 | [A `model` trained differently from the module, on a branch that the first micro-batch skipped](late-branches-train-another-model.md) | fixed |
 | [A block that first uses another layer's weight after step 1, and only to choose, chooses wrongly](late-choice-by-a-stand-in.md) | fixed |
 | [With any `unchecked` name, a count that has no name of its own gets no trial](unchecked-hides-other-counts.md) | fixed |
@@ -563,6 +567,7 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 | bug | status |
 |---|---|
 | [Each checkpoint waited for one delete after another](checkpoints-wait-for-deletes-in-a-row.md) | fixed |
+| [A simulation's test failed only after another test](tests-find-what-others-left.md) | fixed |
 | [On busy hosts, a dead worker's last sighting moved forward, and its eviction was late](sightings-grow-younger.md) | fixed |
 | [The export lacks the extra state of a `model` itself](export-lacks-the-model-s-extra-state.md) | fixed |
 | [A run that was extended kept the rate that its scheduler had for the step after the end](next-rate-outlives-a-new-end.md) | fixed |

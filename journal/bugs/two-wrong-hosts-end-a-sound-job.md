@@ -14,4 +14,4 @@ An excuse only for updates that never repeat failed 1 of 400 seeds. Left to try:
 
 **Cost.** None.
 
-**Test.** `tests/simulation/test_bad_machines.py::test_two_hosts_with_wrong_sums_end_no_sound_job`. For updates, `tests/simulation/test_open_seeds.py::test_two_hosts_with_wrong_updates_end_no_sound_job` and the test after it are expected to fail.
+**Test.** `tests/simulation/test_bad_machines.py::test_two_hosts_with_wrong_sums_end_no_sound_job`. For updates, the two scripts of `tests/simulation/test_two_wrong_hosts.py` are expected to fail.

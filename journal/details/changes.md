@@ -1,8 +1,41 @@
-# Every change up to `bbf2f81a`
+# Every change up to 0.4.0
 
 This is the long form of the changelog, with each fix, refusal, format and cost.
 
-## After 0.3.0
+## 0.4.0, in short
+
+### New
+
+- [`Job(model=...)`](../../docs/your-model.md#porting-a-module) takes an ordinary module, and cuts it for you.
+- `CausalLM` takes a `tokenizer`, and [TRL's batches](../../docs/huggingface.md#batches-and-the-loss).
+- [`accumulate` and `after_step`](../../docs/your-model.md#sums-over-the-batch) balance routers. Rename any other method `after_step()` of a module.
+- [`--device cuda`](../../docs/gpus.md), as an experiment.
+- [Hosts of unequal memory](../../docs/cluster.md#unequal-hosts-and-racks), `--rack`, `--site` and `--machine`. `plan` takes such a pool, and reports padding.
+- [`unbroken save`, `stop` and `drain`](../../docs/operating.md) operate a live run from any machine that has its store and token.
+- A job may have [several held-out sets](../../docs/your-model.md#evaluating), and `unbroken evaluate` scores a kept checkpoint.
+- `--init-from` and `export --dcp` [move a run from and to torch.distributed.checkpoint](../../docs/steering.md#to-and-from-a-plain-pytorch-loop).
+- The manual is rewritten, and [one page](../../docs/limits.md) lists all limits and open bugs.
+- Python 3.14, conda-forge's Python and PyTorch up to 2.16 work. S3 may have folder markers and a private authority, in `AWS_CA_BUNDLE`.
+
+### Changed
+
+- Padded batches train faster on AMD processors, with the same bits.
+- Starts are shorter: step 1 is seldom computed twice, and slow or returning hosts skip checks that others have made.
+- Losing one of a stage's two machines during an update no longer costs a restore. Most workers copy only a share of their state in each step, so a stop in a stalled update outlasts the loss of only one machine of each stage.
+- Hundreds of hosts that start or return at once no longer overrun the coordinator. Relays begin above 64 hosts, and a returning host joins at once, while the others compute on. A `--workers 0` host takes over a large run's coordination.
+- Replicas that share a host or a site add up their gradients before sending them. Slow hosts leave the adding to faster ones.
+- A worker that falls behind passes on micro-batches before it has begun them.
+- A step waits for its spot checks on the same host, and slow loads no longer run ahead in another process. Both cost speed.
+- A run also pins the environment variables and files that its layers and loss read.
+- A resume may [change future rates, batch sizes, a mixture's weights and the evaluation](../../docs/steering.md#choosing-the-future), add a metric, and reformat its settings. Start an older run once unchanged first.
+- Machines whose updates keep differing pause the run until another joins, where it exited 1.
+- A fork's source with more shards goes on with the examples that it has not used.
+- A bar for wrong results also holds for later hosts on that machine, until a `--from-save`.
+- A check before step 1 that raises an error is skipped with a warning.
+- White space and quotes around `UNBROKEN_TOKEN` are ignored.
+- `after_update` is repeated if its replica is lost.
+
+## After 0.3.0, up to `bbf2f81a`
 
 ### Upgrading
 

@@ -12,16 +12,6 @@ def _violates(seed: int, check: str) -> bool:
     return result.check == check
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/two-wrong-hosts-end-a-sound-job.md")
-def test_two_hosts_with_wrong_updates_end_no_sound_job() -> None:
-    assert not simulate(47000000899).paths["nothing showed which host was wrong"]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/two-wrong-hosts-end-a-sound-job.md")
-def test_a_second_wrong_host_that_the_run_cannot_spare_ends_no_sound_job() -> None:
-    assert not _violates(47000001429, "failed")
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/evictions-when-all-relays-fail.md")
 @pytest.mark.parametrize(("seed", "check"), [(6000000466, "deadline"), (6000001978, "healthy")])
 def test_evictions_are_right_and_in_time_when_all_relays_fail_together(seed: int, check: str) -> None:
