@@ -29,6 +29,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [own-names.md](own-names.md) | A recipe gets the names of the uncut model, and checkpoints keep theirs. |
 | [state-not-bytecode.md](state-not-bytecode.md) | A cut module's layers compare state around each call, and pass on what a later branch can reach. |
 | [whole-modules.md](whole-modules.md) | An ordinary module is cut by replaying its own `forward` from a log, and its routers can count. |
+| [untouched-module.md](untouched-module.md) | The layers must have the initial values, losses and gradients of the module itself, built without the tape. |
 | [whole-sources.md](whole-sources.md) | A pretrained model gets every tensor of its source, or is refused. |
 | [huggingface.md](huggingface.md) | Each layer of a Hugging Face decoder runs its part of the model's own `forward`. |
 | [held-out-sets.md](held-out-sets.md) | Several held-out sets are one evaluation inside, and several events outside. |

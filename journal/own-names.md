@@ -30,4 +30,4 @@ the saved places of a job's own optimizer, and so refuse stored runs whose group
 
 A new run cannot be refused for that. `"norm" in name` is a recipe for transformers, and it matched GPT-2's `ln_f` only under its former name. Such a job must train as transformers' loop does.
 So a text of the job that occurs in a weight's former name and not in its present one gets a warning with both. Calling `optimizer` with the former names would also find computed texts,
-but every new job would then be shown names that its model does not have.
+but every new job would then be shown names that its model does not have. That price was [paid later](bugs/computed-filter-on-former-names.md), with the last norm left out.

@@ -167,6 +167,10 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 
 | bug | status |
 |---|---|
+| [A `model` began with other values or modes than its builder gave it](builder-s-values-and-modes-are-lost.md) | fixed |
+| [`CausalLM` began with other weights than `from_pretrained`](causal-lm-begins-unlike-from-pretrained.md) | fixed |
+| [Packed documents saw each other in many types of model](packed-documents-see-each-other.md) | fixed |
+| [A filter on `CausalLM`'s former names picked nothing, with a warning at most](computed-filter-on-former-names.md) | fixed |
 | [`after_step` escaped the seal, so a resume had other bits](after-step-escapes-the-seal.md) | fixed |
 | [A skipped step was decided by a guess, and needed a new layout](skip-needed-a-new-layout.md) | fixed |
 | [A flipped bit in a rotary table trained wrong steps, and then ended the run](flip-in-a-constant.md) | fixed |

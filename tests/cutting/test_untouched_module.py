@@ -10,7 +10,7 @@ import pytest
 import torch
 from torch import Tensor, nn
 
-from tests.jobs import modules
+from tests.jobs import modules, ordinary
 from tests.jobs.modules import Base
 from unbroken import current_step
 from unbroken.cutting.finding import find_outline
@@ -54,6 +54,11 @@ def planting(monkeypatch: pytest.MonkeyPatch, fault: Callable[[Piece, Tensor], T
 @pytest.mark.parametrize("name", ["nanogpt with dropout", "noisy", "balanced", "checkpointed reentrant", "encoder"])
 def test_a_sound_module_passes(name: str) -> None:
     assert compared(modules.job(name, evaluate=True)) == []
+
+
+@pytest.mark.parametrize("name", [*list(ordinary.LOGGING)[:2], *list(ordinary.CACHING)[:2]])
+def test_a_module_that_logs_or_caches_passes(name: str) -> None:
+    assert compared(ordinary.job(name)) == []
 
 
 def test_rounding_in_bfloat16_is_no_difference() -> None:

@@ -17,7 +17,18 @@ import transformers
 from transformers import AutoModelForCausalLM
 from transformers.models.auto.modeling_auto import MODEL_FOR_CAUSAL_LM_MAPPING_NAMES
 
-from tests.integrations.tiny_models import agree, examples, job_of, own_results, results, save_model, tiny_config
+from tests.integrations.test_as_from_pretrained import assert_begins_as, tokenizer_with_new_tokens
+from tests.integrations.tiny_models import (
+    agree,
+    examples,
+    job_of,
+    own_documents_leak,
+    own_results,
+    refuses_packing,
+    results,
+    save_model,
+    tiny_config,
+)
 from unbroken.errors import Refused
 from unbroken.huggingface import CausalLM, token_loss
 
@@ -59,10 +70,16 @@ def _compare(folder: str, forms: list[str]) -> tuple[str, str]:
     own = AutoModelForCausalLM.from_pretrained(folder)(input_ids=tokens, labels=tokens, use_cache=False)
     # The decoders of translation models take labels that are shifted already.
     model, shifts = CausalLM(folder), not torch.isclose(own.loss, torch.div(*token_loss(own.logits, tokens)))
+    if "packed" in forms:
+        is_refused, leaks = refuses_packing(model), own_documents_leak(AutoModelForCausalLM.from_pretrained(folder))
+        if is_refused != leaks:
+            return "WRONG", f"packed: {leaks=} in transformers, and {is_refused=}"
+        forms = forms[:-1] if leaks else forms
     for form in forms:
         found = results(job_of(model, form, loss=model.loss if shifts else token_loss))
         if not agree(found, expected := own_results(AutoModelForCausalLM.from_pretrained(folder), form, shifts)):
             return "WRONG", f"{form}: {found.tolist()} instead of {expected.tolist()}"
+    _compare_first_weights(folder)
     notes = [*forms, *([] if shifts else ["(with token_loss)"])]
     try:
         for build in CausalLM(folder, pretrained=False).layers:
@@ -70,6 +87,17 @@ def _compare(folder: str, forms: list[str]) -> tuple[str, str]:
     except Refused:
         notes.append("(only from a checkpoint)")
     return "equal", " ".join(notes)
+
+
+def _compare_first_weights(folder: str) -> None:
+    """In 16 bits, and with added tokens unless those are refused."""
+    for dtype in (torch.float16, torch.bfloat16):
+        assert_begins_as(CausalLM(folder, dtype=dtype), AutoModelForCausalLM.from_pretrained(folder, dtype=dtype))
+    with suppress(Refused):
+        grown = CausalLM(folder, tokenizer=(tokenizer := tokenizer_with_new_tokens()))
+        own = AutoModelForCausalLM.from_pretrained(folder)
+        own.resize_token_embeddings(max(len(tokenizer), own.get_input_embeddings().weight.shape[0]))
+        assert_begins_as(grown, own, tolerance=1e-4)
 
 
 def main() -> int:

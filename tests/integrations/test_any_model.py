@@ -13,7 +13,17 @@ from torch import nn
 from transformers import AutoModelForCausalLM, DataCollatorWithFlattening
 
 from tests.integrations import tiny_models
-from tests.integrations.tiny_models import agree, examples, job_of, own_results, results, save_model, tiny_config
+from tests.integrations.tiny_models import (
+    agree,
+    examples,
+    job_of,
+    own_documents_leak,
+    own_results,
+    refuses_packing,
+    results,
+    save_model,
+    tiny_config,
+)
 from tests.support.harness import sets, unbroken
 from tests.support.inprocess import probe
 from unbroken.errors import Refused
@@ -44,7 +54,9 @@ def assemble(model: CausalLM) -> nn.Sequential:
 def test_it_trains_as_in_transformers(model_type: str, tmp_path: Path) -> None:
     original = save_model(model_type, tmp_path, depth=4)
     model = CausalLM(tmp_path)
-    for form in ("plain", "padded", "packed"):
+    is_refused = refuses_packing(model)
+    assert is_refused == own_documents_leak(copy.deepcopy(original))
+    for form in ("plain", "padded") if is_refused else ("plain", "padded", "packed"):
         assert agree(results(job_of(model, form)), own_results(copy.deepcopy(original), form)), form
 
 

@@ -1,7 +1,7 @@
 """A recipe for a `CausalLM` sees the names that transformers' own model has."""
 
 import json
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -23,10 +23,11 @@ from tests.integrations.named_recipe import ROWS, adamw, recipe
 from tests.integrations.tiny_models import save_model, tiny_config
 from tests.support import inprocess
 from tests.support.harness import ROOT, sets, unbroken
+from unbroken.errors import Refused
 from unbroken.huggingface import CausalLM
 from unbroken.numerics import reference
 from unbroken.numerics.model import empty_model
-from unbroken.preflight.checks.former_names import changed_by_names, stale_filter
+from unbroken.preflight.checks.former_names import changed_by_names, refuse_stale_filters, stale_filter
 from unbroken.preflight.checks.optimizer_settings import settled_names
 
 
@@ -109,6 +110,23 @@ def test_a_filter_on_the_former_names_is_told_the_present_one() -> None:
     assert "lm_head.weight" in warning(["tokens", "logits"]) and "lm_head.weight" in warning(["logits"], "after_update")
     assert "model.layers.0." in warning([".block."]) and "model.embed_tokens.weight" in warning(["0.tokens"])
     assert not warning(["embed", "lm_head", "norm", "bias", "layers.0."])
+
+
+def test_a_filter_that_works_only_on_the_former_names_is_refused_although_it_is_computed() -> None:
+    model = CausalLM(tiny_config("gpt2", 1))
+    specs = [spec for probe in inprocess.probe(recipe(model)) for spec in probe.parameters]
+
+    def check(is_spared: Callable[[str], bool]) -> None:
+        def optimizer(named: list[tuple[str, nn.Parameter]]) -> torch.optim.Optimizer:
+            spared = {p: "bias" in name or is_spared(name) for name, p in named}
+            return torch.optim.SGD([{"params": [p], "lr": 0.1 + p.ndim, "weight_decay": 1 - spared[p]} for p in spared])
+
+        refuse_stale_filters(empty_model(recipe(model, optimizer=optimizer)), specs)
+
+    with pytest.raises(Refused, match=r"0\.tokens\.weight.*transformer\.wte\.weight"):
+        check(lambda name: name.split(".")[0] == str(0))
+    for word in ("wte", "norm", "ln_", "h.0.", "nothing"):
+        check(lambda name, word=word: word in name)
 
 
 def test_so_it_is_if_it_leaves_an_optimizer_without_parameters(tmp_path: Path) -> None:

@@ -8,6 +8,7 @@ from torch import Tensor
 from transformers import CONFIG_MAPPING, AutoModelForCausalLM, PreTrainedConfig
 
 from unbroken import Job
+from unbroken.errors import Refused
 from unbroken.huggingface import CausalLM
 from unbroken.numerics import reference
 from unbroken.numerics.model import empty_model
@@ -175,6 +176,25 @@ def own_results(model: Any, form: str = "plain", shifts: bool = True) -> Tensor:
         torch.nn.utils.clip_grad_norm_(weights, CLIP_NORM)
         optimizer.step()
     return torch.tensor(found)
+
+
+def own_documents_leak(model: Any) -> bool:
+    """Whether transformers' own model gives the second document of a packed row other logits than it has alone."""
+    tokens, positions = examples("plain")[0]["input_ids"][None, :10], torch.arange(5)[None]
+    packed = model.eval()(input_ids=tokens, position_ids=positions.repeat(1, 2), use_cache=False).logits
+    alone = model(input_ids=tokens[:, 5:], position_ids=positions, use_cache=False).logits
+    return not torch.allclose(packed[:, 5:], alone, rtol=0, atol=1e-4)
+
+
+def refuses_packing(model: CausalLM) -> bool:
+    example = examples("packed")[0]
+    try:
+        model.check_packing(
+            model.layers[0](), [(({name: example[name][None] for name in example if name != "labels"},), None)]
+        )
+    except Refused as refusal:
+        return "cannot train on packed batches" in str(refusal)
+    return False
 
 
 def agree(found: Tensor, expected: Tensor) -> bool:

@@ -86,7 +86,6 @@ def build(job: Job, needs_init_weights: Callable[[nn.Module], bool]) -> nn.Modul
     has_own_modes = job_revision(job) > LAST_UNCOMPARED and not given_a_mode.isdisjoint(_parts_of(model))
     if model.training or not has_own_modes:
         _begin_training(model)
-    model.training = True
     return model
 
 

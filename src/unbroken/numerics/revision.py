@@ -4,9 +4,15 @@ Where a later revision has made another choice, as in the order of the parameter
 """
 
 import copy
+from collections.abc import Iterator
+from contextlib import contextmanager
+from contextvars import ContextVar
 
-from unbroken.device.arithmetic import REVISION
+from unbroken.device.arithmetic import LAST_UNCOMPARED, MAY_BE_ANOTHER_MODEL, REVISION
+from unbroken.errors import Refused
 from unbroken.job import Job
+
+_being_built = ContextVar("revision", default=REVISION)
 
 
 def with_revision(job: Job, revision: int) -> Job:
@@ -18,3 +24,28 @@ def with_revision(job: Job, revision: int) -> Job:
 
 def job_revision(job: Job) -> int:
     return getattr(job, "run_revision", REVISION)
+
+
+@contextmanager
+def building_for(job: Job) -> Iterator[None]:
+    """Goes around a layer's builder. A library makes its builders before there is a job."""
+    token = _being_built.set(job_revision(job))
+    try:
+        yield
+    finally:
+        _being_built.reset(token)
+
+
+def revision_being_built() -> int:
+    return _being_built.get()
+
+
+@contextmanager
+def naming_the_fork(job: Job) -> Iterator[None]:
+    """Goes around a check that a stored run may never have had. Such a run cannot simply take the change asked for."""
+    try:
+        yield
+    except Refused as refusal:
+        if job_revision(job) > LAST_UNCOMPARED:
+            raise
+        raise Refused(f"{refusal}\nMake that change first. And {MAY_BE_ANOTHER_MODEL}.") from None

@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from functools import partial
-from itertools import islice
+from itertools import chain, islice
 from typing import Any
 
 import torch
@@ -12,12 +12,14 @@ from torch import nn
 from unbroken.errors import JobFailed
 from unbroken.numerics.batches import load_batch, load_held_out
 from unbroken.numerics.model import Model
+from unbroken.numerics.names import BUILDING
+from unbroken.numerics.revision import naming_the_fork
 from unbroken.step_number import at_step
 
 Batches = Iterable[tuple[tuple[Any, ...], Any]]
 """The first layer's arguments and the target, for each of some micro-batches. They are loaded on demand."""
 
-_MOST_MICRO_BATCHES = 16
+_MOST_MICRO_BATCHES, _FOR_PACKING = 16, 2
 
 
 class LibraryModel:
@@ -25,6 +27,10 @@ class LibraryModel:
 
     def check_batches(self, loss: Any, batches: Batches, is_unchanged: bool) -> None:
         """Refuses data that does not suit the job's `loss`. `is_unchanged` is about all layers but the first."""
+        raise NotImplementedError
+
+    def check_packing(self, first: nn.Module, batches: Batches) -> None:
+        """Refuses packed documents that the model would not keep apart. `first` is the library's first layer."""
         raise NotImplementedError
 
     def record(self) -> bytes:
@@ -59,8 +65,17 @@ def examine(model: Model) -> tuple[bytes, dict[str, str]]:
                 library.check_batches(
                     model.job.loss, _passed_on(model, path, batches) if path else batches, is_unchanged
                 )
+            _check_packing(model, library, path)
             return library.record(), library.settings()
     return b"", {}
+
+
+def _check_packing(model: Model, library: LibraryModel, path: str) -> None:
+    some = chain(islice(_training_batches(model), _FOR_PACKING), islice(_held_out_batches(model), _FOR_PACKING))
+    batches = list(_passed_on(model, path, some) if path else some)
+    call = model.calls(f"{BUILDING} the first blocks", "at set-up", "packing")
+    with naming_the_fork(model.job), call, model.device.building():
+        library.check_packing(model.layers[0].get_submodule(path), batches)
 
 
 def _passed_on(model: Model, path: str, batches: Batches) -> Batches:

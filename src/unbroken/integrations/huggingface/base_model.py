@@ -11,7 +11,7 @@ from unbroken.checkpoint.records.model_record import read_model_record
 from unbroken.checkpoint.records.run import RunRecord
 from unbroken.device.host import hash_like
 from unbroken.errors import Refused, UnbrokenError
-from unbroken.integrations.huggingface.model import new_skeleton
+from unbroken.integrations.huggingface.model import loaded_type, new_skeleton
 from unbroken.integrations.huggingface.record import ModelRecord, other_settings
 from unbroken.integrations.huggingface.source import ADAPTER_CONFIG, Source, find_folder, read_config
 from unbroken.integrations.huggingface.weights import Weights
@@ -50,7 +50,10 @@ def _holds_the_base(folder: Path, record: ModelRecord, manifest: Manifest, skele
     frozen = (hashes.keys() & record.whole.names.keys()) - record.adapter_names.keys()
     expected, types = {record.whole.names[name]: hashes[name] for name in frozen}, skeleton.state_dict()
     stored = Weights(folder, skeleton).read(sorted(expected))
-    return all(hash_like(tensor.to(types[name].dtype), expected[name]) == expected[name] for name, tensor in stored)
+    return all(
+        hash_like(tensor.to(loaded_type(skeleton, name, types[name])), expected[name]) == expected[name]
+        for name, tensor in stored
+    )
 
 
 def _has_same_base(record: ModelRecord, ancestor: Origin) -> bool:

@@ -25,7 +25,7 @@ from unbroken.numerics.state import read_json, write_json
 from unbroken.preflight.model_library import LibraryModel
 
 _INPUTS = ("input_ids", "attention_mask", "position_ids")
-_BOUNDARIES = ("cu_seq_lens_q", "cu_seq_lens_k", "max_length_q", "max_length_k", "seq_idx")
+BOUNDARIES = ("cu_seq_lens_q", "cu_seq_lens_k", "max_length_q", "max_length_k", "seq_idx")
 """Of packed documents, as TRL's collators give them. Only some kinds of block read them."""
 _FOR_THE_LOSS = ("completion_mask", "assistant_masks", "ref_chosen_logps", "ref_rejected_logps")
 
@@ -52,7 +52,7 @@ class _Passed:
         items = [hidden, *map(self.inputs.get, _INPUTS), self.router_logits, *self.early, *others]
         if default_device().runs_ahead:
             items.insert(1, self.branches)
-        boundaries = {name: torch.as_tensor(self.inputs[name]) for name in _BOUNDARIES if name in self.inputs}
+        boundaries = {name: torch.as_tensor(self.inputs[name]) for name in BOUNDARIES if name in self.inputs}
         if named := {**self.shared, **boundaries}:
             tuples = {key: value if isinstance(value, tuple) else (value,) for key, value in named.items()}
             sizes = [(key, len(value) if isinstance(value, tuple) else None) for key, value in named.items()]
@@ -70,7 +70,7 @@ class _Passed:
         outputs = (hidden, *islice(items, outline.passed_outputs - 1))
         sizes = [] if (header := next(items)) is None else read_json(header)
         shared = {key: next(items) if size is None else tuple(islice(items, size)) for key, size in sizes}
-        for name in (name for name in _BOUNDARIES if name in shared):
+        for name in (name for name in BOUNDARIES if name in shared):
             value: Any = shared.pop(name)
             inputs[name] = value if value.ndim else int(value)
         return cls(outputs, inputs, router_logits, early, shared, branches)
@@ -220,7 +220,7 @@ def model_inputs(batch: Any) -> dict[str, Tensor]:
     """The first layer's input, as keyword arguments of the model."""
     inputs = {k: v for k, v in batch.items() if v is not None} if isinstance(batch, Mapping) else {"input_ids": batch}
     inputs = {name: value for name, value in inputs.items() if name not in _FOR_THE_LOSS}
-    if "input_ids" not in inputs or not inputs.keys() <= {*_INPUTS, *_BOUNDARIES}:
+    if "input_ids" not in inputs or not inputs.keys() <= {*_INPUTS, *BOUNDARIES}:
         raise Refused(
             "CausalLM takes a tensor of tokens, or a mapping with input_ids and any of attention_mask and "
             f"position_ids, or a batch of TRL's for SFT or DPO. This batch has {', '.join(map(str, inputs))}. "

@@ -296,11 +296,20 @@ class _Trial(TorchFunctionMode):
         return any(answers)
 
 
+def _special_tokens(config: Any) -> list[int]:
+    named = (getattr(config, f"{kind}_token_id", None) for kind in ("pad", "eos", "bos"))
+    return [token for token in tree_leaves(list(named)) if token is not None and 0 <= token < config.vocab_size]
+
+
+def ordinary_tokens(config: Any) -> list[int]:
+    """A few on which the model does not act."""
+    special = _special_tokens(config)
+    return [token for token in range(min(config.vocab_size, 4 * _LENGTH)) if token not in special] or [0]
+
+
 def _trial_tokens(config: Any) -> tuple[Tensor, int]:
     """A batch that has the special tokens, since a model may act on those, and a token that is not special."""
-    named = (getattr(config, f"{kind}_token_id", None) for kind in ("pad", "eos", "bos"))
-    special = [token for token in tree_leaves(list(named)) if token is not None and 0 <= token < config.vocab_size]
-    ordinary = [token for token in range(min(config.vocab_size, 4 * _LENGTH)) if token not in special] or [0]
+    special, ordinary = _special_tokens(config), ordinary_tokens(config)
     tokens = torch.tensor([ordinary[i % len(ordinary)] for i in range(_ROWS * _LENGTH)]).view(_ROWS, _LENGTH)
     inner = special[: _LENGTH - 2]  # At the ends, padding without a mask would get a warning.
     tokens[0, 1 : 1 + len(inner)] = torch.tensor(inner)

@@ -23,10 +23,11 @@ Source = Any  # A folder with config.json, a model's name on the hub, or a trans
 CONFIG, GENERATION_CONFIG = "config.json", "generation_config.json"
 ADAPTER_CONFIG, ADAPTER_WEIGHTS = "adapter_config.json", "adapter_model.safetensors"
 _SINGLE, _INDEX = "model.safetensors", "model.safetensors.index.json"
+_PROCESSOR = "processor_config.json"
 _COMPANION_FILES = (
     *("*tokenizer*", "tokenization_*.py", "*_tokens*.json", "*vocab*", "merges.txt", "tekken.json"),
     *("*.model", "*.spm", "*.tiktoken", "bpe.codes", "dict.txt", "emoji.json", "byte_maps.json", "word_*.json"),
-    *("chat_template.*", "additional_chat_templates/*.jinja", "*processor_config.json", GENERATION_CONFIG),
+    *("chat_template.*", "additional_chat_templates/*.jinja", f"*{_PROCESSOR}", GENERATION_CONFIG),
 )
 """The files of transformers' tokenizers and processors, and the settings for `generate`."""
 _NO_VOCABULARY = ("_config.json", ".jinja", "chat_template.json", "_tokens.json", "_tokens_map.json", ".py")
@@ -122,11 +123,24 @@ def read_config(source: Source, folder: Path | None, settings: Mapping[str, Any]
         owner = config if hasattr(config, name) else config.get_text_config(decoder=True)
         if not hasattr(owner, name):
             raise Refused(f"CausalLM has no argument {name}, and {type(config).__name__} has no such setting.")
-        setattr(owner, name, value)
+        current = getattr(owner, name)
+        is_nested = isinstance(current, PreTrainedConfig) and isinstance(value, Mapping)
+        setattr(owner, name, _overridden(current, value) if is_nested else value)
         if name == "num_hidden_layers" and "layer_types" not in settings and getattr(owner, "layer_types", None):
             owner.layer_types = list(islice(cycle(owner.layer_types), value))  # It must have one for each block.
     config.return_dict = True  # The layers read the model's outputs by name.
     return config
+
+
+def _overridden(part: Any, settings: Mapping[str, Any]) -> Any:
+    """As in `from_pretrained`, a dictionary for a nested configuration changes only the values that it names."""
+    values = part.to_dict() | dict(settings)
+    if "num_hidden_layers" in settings and "layer_types" not in settings and values.get("layer_types"):
+        values["layer_types"] = list(islice(cycle(values["layer_types"]), settings["num_hidden_layers"]))
+    try:
+        return type(part)(**values)
+    except Exception as error:  # A configuration checks its values with errors of many classes.
+        raise Refused(f"{type(part).__name__} does not take {dict(settings)}: {error}") from None
 
 
 def companion_files(folder: Path | None) -> dict[str, bytes]:
@@ -152,6 +166,13 @@ def _code_of(config: Path) -> list[Path]:
     return modules
 
 
+def processor_files(files: Mapping[str, bytes]) -> dict[str, bytes]:
+    """Of `companion_files`: the settings of the processors for images or sound, and any code that those name."""
+    settings = {name: contents for name, contents in files.items() if name.endswith(_PROCESSOR)}
+    has_code = any(b"auto_map" in contents for contents in settings.values())
+    return settings | {name: contents for name, contents in files.items() if has_code and name.endswith(".py")}
+
+
 def with_one_tokenizer(files: Mapping[str, bytes], preferred: Mapping[str, bytes]) -> dict[str, bytes]:
     """Of two sets of `companion_files`. A tokenizer's files only fit each other, so all are taken from one set."""
 
@@ -160,4 +181,5 @@ def with_one_tokenizer(files: Mapping[str, bytes], preferred: Mapping[str, bytes
         return any(not name.endswith(_NO_VOCABULARY) for name in own), bool(own)
 
     other, chosen = sorted((files, preferred), key=completeness)
-    return {name: other[name] for name in other.keys() & {GENERATION_CONFIG}} | dict(chosen)
+    generation = {name: other[name] for name in other.keys() & {GENERATION_CONFIG}}
+    return generation | processor_files(other) | dict(chosen)

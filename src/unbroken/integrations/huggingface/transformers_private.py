@@ -22,6 +22,12 @@ def initializer(model: Any, path: str) -> Callable[[nn.Module], None]:
     return initialize
 
 
+def resize_on_meta(skeleton: Any, tokens: int) -> None:
+    skeleton._init_weights = lambda module: None  # There are no values to set, and xLSTM's would raise.
+    with torch.device("meta"):
+        skeleton.resize_token_embeddings(tokens, mean_resizing=False)
+
+
 def is_collecting_router_logits() -> bool:
     """Whether the model whose `forward` is running collects its routers' logits with transformers' hooks."""
     return _ROUTER_LOGITS in (output_capturing._active_collector.get() or ())

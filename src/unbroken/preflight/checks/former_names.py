@@ -5,7 +5,7 @@ Those were the names in checkpoints, such as `0.tokens.weight`. See numerics/own
 
 import io
 from argparse import Namespace
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import redirect_stderr, redirect_stdout
 from functools import partial
 from itertools import chain, islice
@@ -14,9 +14,10 @@ from typing import Any
 
 import msgspec
 
-from unbroken.errors import UnbrokenError
+from unbroken.errors import Refused, UnbrokenError
 from unbroken.job import Job
 from unbroken.numerics.model import Model
+from unbroken.numerics.optimizer_plan import ParameterSpec
 from unbroken.numerics.planned_optimizer import optimizer_function
 from unbroken.numerics.update.code_names import names_in
 from unbroken.numerics.update.contents import attributes_of
@@ -48,13 +49,7 @@ def changed_by_names(model: Model, specs: Specs) -> str:
     """Why a run that began with the former names would not keep its bits, if it would not. Takes an empty model."""
     if all(spec.own_name == spec.name for spec in specs):
         return ""
-    for given in by_layer(specs).values() if model.job.per_layer else [specs]:
-        try:
-            with redirect_stdout(io.StringIO()), redirect_stderr(io.StringIO()):  # The job may print its groups.
-                before = OnStandIns(model, [msgspec.structs.replace(spec, own_name=spec.name) for spec in given])
-                now = OnStandIns(model, given)
-        except UnbrokenError:  # It needs the values, or it never ran with those names. The fingerprint decides.
-            continue
+    for given, before, now in _under_both_names(model, specs, lambda spec: spec.name):
         is_stock = not (before.runs_job_code() or now.runs_job_code())
         for spec in given:
             if _treatment(before, spec.name, is_stock) != _treatment(now, spec.name, is_stock):
@@ -62,6 +57,42 @@ def changed_by_names(model: Model, specs: Specs) -> str:
         if not is_stock and (kept := _kept_names(before)):
             return f"the job's own optimizer keeps the name {min(kept)}, and now gets the model's own names"
     return ""
+
+
+def refuse_stale_filters(model: Model, specs: Specs) -> None:
+    """Refuses an `optimizer` that tells two weights apart by their former names, and none by the present ones alone.
+
+    Unlike `stale_filter`, this finds a name that the job computes. Takes an empty model.
+    """
+
+    def former(spec: ParameterSpec) -> str:
+        # A recipe for many models may look for "norm", which GPT-2's last norm has only in its former name.
+        return spec.own_name if spec.name.split(".")[1] == "norm" else spec.name
+
+    for given, before, now in _under_both_names(model, specs, former):
+        pairs = {(repr(now.settings[spec.name]), repr(before.settings[spec.name])): spec for spec in given}
+        present_kinds, former_kinds = (set(kinds) for kinds in zip(*pairs, strict=True))
+        if len(present_kinds) < len(former_kinds) == len(pairs):
+            missed = next(spec for (present, earlier), spec in pairs.items() if present != earlier)
+            raise Refused(
+                f"`optimizer` seems to pick weights by their names in checkpoints: it treats {missed.name} apart, but "
+                f"not under its name in the model, {missed.own_name}, which is the one that it gets. Pick by that "
+                "name, or take out the part of the filter that matches only the first."
+            )
+
+
+def _under_both_names(
+    model: Model, specs: Specs, former: Callable[[ParameterSpec], str]
+) -> Iterator[tuple[Specs, OnStandIns, OnStandIns]]:
+    """For each call of `optimizer`: its parameters, and what it makes of their former and of their present names."""
+    for given in by_layer(specs).values() if model.job.per_layer else [specs]:
+        try:
+            with redirect_stdout(io.StringIO()), redirect_stderr(io.StringIO()):  # The job may print its groups.
+                before = OnStandIns(model, [msgspec.structs.replace(spec, own_name=former(spec)) for spec in given])
+                now = OnStandIns(model, given)
+        except UnbrokenError:  # It needs the values, or it never ran with those names. The fingerprint decides.
+            continue
+        yield given, before, now
 
 
 def _treatment(made: OnStandIns, name: str, is_stock: bool) -> list[object]:

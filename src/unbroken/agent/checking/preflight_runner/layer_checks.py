@@ -24,6 +24,7 @@ from unbroken.agent.checking.preflight_runner.subprocesses import (
     skipped,
     supervisor,
 )
+from unbroken.device.arithmetic import LAST_UNCOMPARED
 from unbroken.errors import JobFailed, Refused
 from unbroken.job import Job
 from unbroken.numerics.batches import held_out
@@ -31,10 +32,11 @@ from unbroken.numerics.data_order import HeldOut
 from unbroken.numerics.model import empty_model, tie_names
 from unbroken.numerics.optimizer_plan import OptimizerPlan
 from unbroken.numerics.planned_optimizer import plan_of, with_plan
+from unbroken.numerics.revision import job_revision
 from unbroken.preflight.checks.all_rates import steps_in
 from unbroken.preflight.checks.comparison import allowed_uses, compare_with_probes, compare_with_surveys, layer_groups
 from unbroken.preflight.checks.counters import check_counters
-from unbroken.preflight.checks.former_names import changed_by_names, stale_filter
+from unbroken.preflight.checks.former_names import changed_by_names, refuse_stale_filters, stale_filter
 from unbroken.preflight.checks.held_out import check_held_out
 from unbroken.preflight.checks.layers import check_no_modes
 from unbroken.preflight.checks.optimizer_settings import settled_names
@@ -158,6 +160,8 @@ def _plan_optimizers(job: Job, probes: list[LayerProbe], saved_step: int, limits
             plan = plan_optimizers(model, specs, any(probe.runs_job_code for probe in probes))
         except Refused as refusal:  # A filter that picks nothing leaves an optimizer without parameters.
             raise Refused(f"{refusal}\n{stale_filter(job, specs)}".rstrip()) from None
+        if probes[0].model_record and specs and job_revision(job) > LAST_UNCOMPARED:  # A stored run keeps its groups.
+            refuse_stale_filters(model, specs)
         changed = changed_by_names(model, specs) if saved_step else ""
         yield msgspec.structs.replace(plan, own_names=plan_of(job).own_names, changed_by_names=changed)
 

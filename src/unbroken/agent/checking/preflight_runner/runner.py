@@ -4,7 +4,7 @@ import os
 import sys
 import time
 from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, closing, contextmanager, nullcontext, suppress
+from contextlib import AbstractContextManager, closing, nullcontext, suppress
 from dataclasses import replace
 from functools import partial
 from typing import cast
@@ -33,7 +33,7 @@ from unbroken.cutting.outline import Outline
 from unbroken.data.job_reads import noting_reads
 from unbroken.data.watch import DataWatch
 from unbroken.data.writes import noting_writes
-from unbroken.device.arithmetic import LAST_UNCOMPARED, MAY_BE_ANOTHER_MODEL, REVISION, Arithmetic
+from unbroken.device.arithmetic import REVISION, Arithmetic
 from unbroken.device.cuda.gpus import visible_gpus
 from unbroken.device.interface import default_device
 from unbroken.errors import JobFailed, Refused
@@ -45,7 +45,7 @@ from unbroken.numerics.model import Model, empty_model
 from unbroken.numerics.names import STARTING
 from unbroken.numerics.planned_optimizer import with_plan
 from unbroken.numerics.rate_hashes import RateHashes
-from unbroken.numerics.revision import job_revision, with_revision
+from unbroken.numerics.revision import job_revision, naming_the_fork, with_revision
 from unbroken.preflight.checks import all_rates
 from unbroken.preflight.checks.former_names import stale_filter
 from unbroken.preflight.checks.layers import check_no_modes
@@ -109,21 +109,10 @@ def preflight(
 def _outline_of(job: Job, limits: Limits) -> Outline | None:
     if job.model is None:
         return None
-    with closing(CallLog()) as log, _naming_the_fork(job):
+    with closing(CallLog()) as log, naming_the_fork(job):
         find = partial(find_outline, empty_model(job, log.announce))
         (outline,) = replace(limits, log=log).subprocess(lambda _: "the model", lambda: [find()], Outline).items()
     return cast(Outline, outline)
-
-
-@contextmanager
-def _naming_the_fork(job: Job) -> Iterator[None]:
-    """A stored run cannot simply take the change to its module that a refusal asks for."""
-    try:
-        yield
-    except Refused as refusal:
-        if job_revision(job) > LAST_UNCOMPARED:
-            raise
-        raise Refused(f"{refusal}\nMend the module first. And {MAY_BE_ANOTHER_MODEL}.") from None
 
 
 def _with_padding(result: PreflightResult, job: Job, limits: Limits) -> PreflightResult:
@@ -176,7 +165,7 @@ def _preflight(
         with comparing(as_loaded, outline, limits, has_spare_core) as compared:
             layers = check_layers(job, limits, saved_step, pool, passed.newly_offered if passed else lambda: None)
             # The other checks come first, since their refusals name a cause. Another host's verdict covers this one.
-            with _naming_the_fork(job):
+            with naming_the_fork(job):
                 omissions = compared() if layers.is_own else []
         layers = msgspec.structs.replace(layers, outline=outline, skipped=(*layers.skipped, *omissions))
         if passed and layers.is_own:
