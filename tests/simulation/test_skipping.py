@@ -7,12 +7,14 @@ from typing import Any
 import pytest
 from msgspec.structs import replace
 
+from tests.simulation import instrumented
 from tests.simulation.arithmetic import Shape, Step
 from tests.simulation.script import Script
 from tests.simulation.test_going_back import state, training
 from unbroken import events
 from unbroken.comm import messages as m
 from unbroken.numerics.step_result import NonFinite, StepStats
+from unbroken.worker.replica import Replica
 
 STEP, MICRO_BATCH, LAYERS = 8, 2, 4
 
@@ -164,3 +166,24 @@ def test_so_it_is_although_faults_interrupt_the_second_attempt(
     if again_during:
         strike_during(again_during, struck)
     until_skipped_on_the_word_of_two(script, attempts)
+
+
+def test_a_bit_that_flips_while_a_pass_is_being_confirmed_costs_one_eviction(monkeypatch: pytest.MonkeyPatch) -> None:
+    """No checker takes a sample whose weights lack their hash. `--checks all` waits in the same loop."""
+
+    def confirm(checks: Any, samples: list[Any], replica: Replica, *rest: Any) -> bool:
+        worker = checks._worker
+        if not flipped:
+            flipped.append(worker.name)
+            worker.trainer.flip(weights_only=True)
+        if replica.model.digests() != replica.state_hashes.digests:
+            worker.world.sleep(1)
+            return False
+        return real(checks, samples, replica, *rest)
+
+    script, flipped, real = training(0), list[str](), instrumented._SpotChecks.confirm
+    script.declare("flip_bit")
+    monkeypatch.setattr(instrumented._SpotChecks, "confirm", confirm)
+    until_skipped_on_the_word_of_two(script, get_nan(script, monkeypatch, in_the_loss))
+    (eviction,) = script.events(events.Evicted)
+    assert [eviction.worker] == flipped and "corrupt" in eviction.reason

@@ -162,6 +162,9 @@ class Blame:
             self._faults = {_key(kept): kept for kept in _thinned(list(self._faults.values()), _KEPT)}
         return True
 
+    def has(self, fault: Fault) -> bool:
+        return _key(fault) in self._faults
+
     # Who is left out.
 
     def avoided(self, workers: Set[str], usable: Callable[[Set[str]], object]) -> set[str]:

@@ -153,8 +153,9 @@ class Referee:
     # Recording what went wrong.
 
     def found_corrupt(self, worker: str, problem: m.Problem) -> None:
-        """The worker has found its own state changed, and has dropped it."""
-        self.membership.evictions.announce(worker, Eviction(Reason.CORRUPT, problem.message))
+        """The worker has found its own state changed, and has dropped it. It says so until its next layout."""
+        if not self.recovery.blame.has(m.Fault(worker, "corrupt", 0, problem.generation)):
+            self.membership.evictions.announce(worker, Eviction(Reason.CORRUPT, problem.message))
         self.note_corruption(problem.message, {worker: None}, problem.generation)
 
     def note_corruption(self, what: str, culprits: Culprits | None = None, generation: int | None = None) -> None:

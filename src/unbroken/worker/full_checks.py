@@ -31,7 +31,7 @@ def confirm_all_passes(
     turns = count(workers.index(me))
     for layer, own in samples.items() if others else ():
         while not checks.confirm(own, replica, layer, generation, _one_on_each_machine(others, next(turns))):
-            pass
+            replica.verify()  # No checker takes weights that lack their hash, however often it is asked.
 
 
 def _one_on_each_machine(workers: Sequence[str], turn: int) -> list[str]:

@@ -367,6 +367,7 @@ class Trainer:
         while self._expedited:
             task = self._expedited.popleft()
             if self.stage and task.seq.generation == self.transport.generation:
+                self.replica.verify()  # Or a flipped bit would be blamed on the learner.
                 self._send_to_learners(task, StateTransfer.send_snapshot)
 
     def _send_to_learners(
