@@ -23,7 +23,7 @@ It comes after the other checks, whose refusals name a cause. For a small module
 | Activations beyond an eighth? | A temporary file. Beyond 16 GiB, or a quarter of the disk, only losses are compared, and the run says so. | |
 | A pass that fails in the module itself? | A warning names it. The run reports the error if it gets there. | A refusal would stop a job whose last shard does not exist yet. |
 
-On the testers' modules, by itself, it refused all but 8 of those that the release still trained wrongly. Those 8 need a rare length or two passes in a row, or lie in `after_step`, and other rules cover them.
+On the testers' modules, by itself, it refused all but 6 of those that the release still trained wrongly. Those 6 need a rare length or two passes in a row, or lie in `after_step`, and other rules cover them.
 It refused none of their controls, and none of 56 ordinary modules, in float32 or bfloat16.
 
 **Wrong guesses.** Zeroing all new memory in every build, so that uninitialised weights agree, touches every page that the tape only pretends to allocate. The tape now zeroes the results of `empty` itself.

@@ -17,6 +17,7 @@ def test_a_run_whose_first_bits_were_others_names_the_fork(tmp_path: Path) -> No
     unbroken("reference", *job, "--dir", old, *sets(steps=1))
     run = read_run(store := open_store(str(old)))
     store.put(RUN_RECORD, checked_json.encode(replace(run, job=replace(run.job, first_revision=5)), indent=1))
-    assert "`--init-from`" in unbroken("reference", *job, "--dir", old, *sets(steps=2), status=2).errors
+    refused = unbroken("reference", *job, "--dir", old, *sets(steps=2), status=2)
+    assert f"--init-from {old}" in refused.errors and "may not have trained the model" in refused.errors
     fork = unbroken("reference", *job, "--dir", tmp_path / "new", *sets(steps=2), "--init-from", old)
     assert [event["step"] for event in fork.all("step")] == [2]

@@ -48,4 +48,5 @@ def naming_the_fork(job: Job) -> Iterator[None]:
     except Refused as refusal:
         if job_revision(job) > LAST_UNCOMPARED:
             raise
-        raise Refused(f"{refusal}\nMake that change first. And {MAY_BE_ANOTHER_MODEL}.") from None
+        fork = "Make that change, run this command with a new --dir, and give `--init-from` the old one"
+        raise Refused(f"{refusal}\nNote that {MAY_BE_ANOTHER_MODEL}. Its checkpoints still open. {fork}.") from None
