@@ -14,14 +14,26 @@ from tests.support.servers import EtcdCluster
 
 JOB = JOBS / "faulty_machine.py"
 NO_ROOM_FOR_WITNESSES = "from unbroken.plan.costs import Costs; Costs.can_witness = lambda *_: False"
-ONLY_BY_CHANCE = pytest.mark.xfail(strict=False, reason="Another host checks one step in 32: see the known issues.")
+
+
+def unsampled(bug: str) -> pytest.MarkDecorator:
+    """The step's number decides what another host checks, and no layer of this job is due at step 230."""
+    return pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=f"journal/bugs/{bug}.md")
 
 
 def on_machine(name: str) -> list[str]:
     return ["unshare", "--uts", "sh", "-c", f'echo {name} >/proc/sys/kernel/hostname && exec "$@"', "sh"]
 
 
-@pytest.mark.parametrize("fault", ["gradient", "rounding", "update", pytest.param("one update", marks=ONLY_BY_CHANCE)])
+@pytest.mark.parametrize(
+    "fault",
+    [
+        "gradient",
+        "rounding",
+        "update",
+        pytest.param("one update", marks=unsampled("updates-without-a-witness-were-sampled")),
+    ],
+)
 def test_the_run_bars_a_faulty_machine_and_ends_with_the_right_bits(tmp_path: Path, fault: str) -> None:
     """Each machine holds a stage alone, so no replica could tell."""
     if subprocess.call([*on_machine("trial"), "true"]):
@@ -36,6 +48,8 @@ def test_the_run_bars_a_faulty_machine_and_ends_with_the_right_bits(tmp_path: Pa
             return stack.enter_context(Command("join", JOB, *flags, env=env, prefix=on_machine(machine)))
 
         faulty, sound = join("faulty", fault), [join("one"), join("two")]
+        if faulty.wait(None).process.returncode == 0:
+            pytest.fail("the faulty machine has finished the run")
         assert "This machine is barred" in faulty.wait(1).errors and "host faulty" in faulty.errors
         assert "This machine is barred" in join("faulty").wait(2).errors
         sound.append(join("three"))
@@ -50,7 +64,7 @@ def test_the_run_bars_a_faulty_machine_and_ends_with_the_right_bits(tmp_path: Pa
     assert "ok    The run is exact" in unbroken("verify", run, "--against", tmp_path / "reference").output
 
 
-@ONLY_BY_CHANCE
+@unsampled("wrong-host-leaves-before-its-check")
 def test_no_step_counts_in_which_a_host_gets_every_pass_wrong(tmp_path: Path) -> None:
     """So it cannot escape by leaving early, although its own checker agrees with it."""
     flags, token = ("--dir", tmp_path, "--json", "--stages", 2), {"UNBROKEN_TOKEN": "the secret of a test"}
@@ -59,6 +73,8 @@ def test_no_step_counts_in_which_a_host_gets_every_pass_wrong(tmp_path: Path) ->
         with Command("join", JOB, *flags, "--etcd", etcd, env=token | {"FAULT": "gradient"}) as faulty:
             (failure,) = sound.wait(1).all("failed")
             faulty.wait(1)
+    if max(sound.bits()) > 229:
+        pytest.fail(f"steps 230 to {max(sound.bits())} have counted")
     assert max(sound.bits()) == 229 and "at step 230" in failure["message"]
 
 
