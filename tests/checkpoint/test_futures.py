@@ -186,6 +186,15 @@ def test_verify_still_fails_a_replica_that_differs(tmp_path: Path, monkeypatch: 
             monkeypatch.setattr(f"unbroken.observe.{module}.read_evidence", lambda _, doctored=doctored: doctored)
         assert any(f"after step {step}," in text for text in verify(directory).findings[Promise.REPLICAS])
 
+    latest = max(one.generation for one in records)
+    for step, field, promise in ((7, "before", Promise.MEMBERSHIP), (8, "after", Promise.CHECKPOINTS)):
+        (sound,) = (one for one in records if (one.step, one.generation) == (step, latest))
+        states = {name: replace(one, state="0" * 32) for name, one in getattr(sound, field).items()}
+        doctored = [replace(one, **{field: states}) if one is sound else one for one in records]
+        for module in ("verify", "revisions"):
+            monkeypatch.setattr(f"unbroken.observe.{module}.read_evidence", lambda _, doctored=doctored: doctored)
+        assert any(f"step {step}" in text for text in verify(directory).findings[promise])
+
 
 def test_a_checkpoint_s_next_rate_follows_steps_from_a_file_of_settings(tmp_path: Path) -> None:
     loaded = f"import json\nSTEPS = DECAY_FROM = json.load(open('{tmp_path}/settings.json'))['steps']"
@@ -275,10 +284,13 @@ def test_an_evaluation_may_be_added_be_given_other_files_and_be_dropped(tmp_path
     assert_like_the_reference(tmp_path / "run", tmp_path / "whole")
 
 
-def test_verify_takes_no_earlier_evaluation_for_one_that_a_changed_job_has_lost(tmp_path: Path) -> None:
+@pytest.mark.parametrize("flags", [("--from-save", 4), ()])
+def test_verify_takes_no_earlier_evaluation_for_one_that_a_changed_job_has_lost(
+    tmp_path: Path, flags: tuple[object, ...]
+) -> None:
     train(tmp_path, JOB, steps=12)
     earlier = set((tmp_path / "run/history").iterdir())
-    train(tmp_path, evaluating_more(JOB), "--from-save", 4, steps=12)
+    train(tmp_path, evaluating_more(JOB), *flags, steps=12)
     assert verify(str(tmp_path / "run"), None).ok
     for log in set((tmp_path / "run/history").iterdir()) - earlier:
         lines = log.read_text().splitlines(keepends=True)
@@ -301,6 +313,16 @@ def test_a_new_future_lets_no_other_edit_in(tmp_path: Path, old: str, new: str, 
     train(tmp_path, JOB, name="reference")
     edited = evaluating_more(edit(decaying(JOB, 8), old, new))
     assert cause in train(tmp_path, edited, name="reference", steps=12, status=2).errors
+
+
+def test_a_future_may_be_chosen_in_a_default_or_be_written_with_a_slash(tmp_path: Path) -> None:
+    decay = "lambda optimizer: LambdaLR(optimizer, lambda step: 1 if step < decay_at else 0.5)"
+    weights = "lambda position: [1, 1] if position < 40 else [int(part) for part in late.split('/')]"
+    text = edit(JOB, "seed=0", "decay_at=10**9, late='50/50'", SCHEDULER, decay, "[1, 1]", weights)
+    train(tmp_path, text, name="reference")
+    assert "step" in train(tmp_path, edit(text, "10**9", "2**2"), name="reference", steps=12, status=2).errors
+    resumed = train(tmp_path, edit(text, "10**9", "3**2"), name="reference", steps=12, late="90/10")
+    assert "lr_scheduler and the weights of the Mixture" in warnings_of(resumed)
 
 
 def test_a_run_that_pinned_no_future_gets_one_at_its_next_start(tmp_path: Path) -> None:

@@ -42,6 +42,13 @@ def on_shards(folder: Path, steps: int, mixed: bool = False, **fields: Any) -> J
     return counting(Mixture([OTHER, shards], (1, 1)) if mixed else shards, steps=steps, collate=collate, **fields)
 
 
+def test_the_same_shards_in_longer_windows_are_new_only_on_an_order(tmp_path: Path) -> None:
+    write_shard(tmp_path, 0, range(400))
+    longer = counting(TokenShards(tmp_path / "*.bin", 2, "uint16"), steps=8)
+    with pytest.raises(Refused, match="--sources new"):
+        forked(on_shards(tmp_path, 4), longer, 4)
+
+
 @pytest.mark.parametrize("seed", range(60))
 def test_no_example_comes_again_while_a_source_with_more_shards_has_an_unused_one(seed: int, tmp_path: Path) -> None:
     """The new shards sort anywhere, and the forks may shuffle and mix otherwise."""

@@ -11,6 +11,7 @@ from tests.data.test_mixture_counts import assert_whole_epochs, forked, random_s
 from tests.jobs.counted_mixture import BATCH, CODE, WEB, Numbers, counting
 from tests.support.harness import JOBS, sets, unbroken
 from unbroken.data import Mixture
+from unbroken.errors import Refused
 
 OWN, OTHER = Numbers(range(200)), Numbers(range(200, 400))
 LINES = {
@@ -43,7 +44,14 @@ def test_a_data_set_that_has_grown_goes_on_within_a_mixture() -> None:
 @pytest.mark.parametrize("size", [50, 90, 200])
 def test_a_new_data_set_is_read_from_the_parent_s_position(size: int) -> None:
     new = Numbers(range(200, 200 + size))
-    assert used_by([OWN, new])[4 * BATCH :] == trained_on(counting(new, steps=8), after=4)
+    assert used_by([OWN, new], flag="new")[4 * BATCH :] == trained_on(counting(new, steps=8), after=4)
+
+
+@pytest.mark.parametrize("numbers", [range(30, 230), range(60, 120), range(0, 400, 3)])
+def test_data_that_is_not_recognised_is_new_only_on_an_order(numbers: range) -> None:
+    """Each has used examples of the parent, and none of its samples in their places."""
+    with pytest.raises(Refused, match="--sources new"):
+        used_by([Numbers(range(50, 200)), Numbers(numbers)])
 
 
 @pytest.mark.parametrize("seed", range(40))

@@ -12,11 +12,12 @@ from torch import nn
 
 from tests.support.fault_trial import Trial, boss, dp_groups, settled
 from tests.support.harness import JOBS, Event, sets, unbroken
-from unbroken.errors import Refused
+from unbroken.errors import Damaged, Refused
 from unbroken.exports import load_export
 from unbroken.job import Job, load_job
 from unbroken.numerics.model import empty_model
 from unbroken.numerics.reference import build_whole, evaluate
+from unbroken.observe import evaluate as evaluating
 from unbroken.observe.export import export
 
 JOB = JOBS / "several_sets.py"
@@ -88,6 +89,25 @@ def test_no_older_checkpoint_is_evaluated_in_silence_if_the_ledger_is_behind(tmp
     for lost in (*(entry for entry in entries if entry >= newest), tmp_path / "ledger/snapshot.json"):
         lost.unlink(missing_ok=True)
     assert "ledger is behind" in unbroken("evaluate", JOB, tmp_path, status=1).errors
+
+
+def test_a_checkpoint_that_is_pruned_meanwhile_gives_way_to_the_newest(monkeypatch: pytest.MonkeyPatch) -> None:
+    kept, loaded = [10], []
+
+    def load_checkpoint(model: object, store: object, step: int) -> None:
+        if step == 10:
+            kept[:] = [20]
+            raise Damaged("A shard is missing.")
+        loaded.append(step)
+
+    monkeypatch.setattr(evaluating, "load_checkpoint", load_checkpoint)
+    monkeypatch.setattr(evaluating, "saved_steps", lambda _: kept)
+    monkeypatch.setattr(evaluating, "is_kept", lambda _, step: step in kept)
+    monkeypatch.setattr(evaluating, "refuse_if_in_doubt", lambda *_, **__: None)
+    assert evaluating._load(None, None, wanted=None) == 20 and loaded == [20]
+    kept[:] = [10]
+    with pytest.raises(Refused, match="pruned step 10"):
+        evaluating._load(None, None, wanted=10)
 
 
 CAPPED = """

@@ -100,6 +100,16 @@ def test_it_shows_the_examples_behind_a_spike_and_finds_a_silent_miscalculation(
     assert "examples of step 3" in found and f"{worker} got the loss" in found and "for micro-batch 2," in found
 
 
+def test_a_copy_of_a_stranger_s_run_chooses_no_code(tmp_path: Path) -> None:
+    unbroken("reference", JOB, "--dir", tmp_path, *sets(steps=1))
+    (planted := tmp_path / "planted.py").write_text("raise SystemExit('it ran')")
+    record = json.loads((tmp_path / "run.json").read_text())
+    for forged in ({"path": str(planted)}, {"arguments": ["steps=1", "width=3"]}):
+        (tmp_path / "run.json").write_text(json.dumps(record | {"file": record["file"] | forged}))
+        with pytest.raises(Refused, match=r"If you trust it, add --job .* --set steps=1"):
+            trusted_job_file(str(tmp_path))
+
+
 def test_a_resume_does_not_make_a_forged_job_path_trusted(tmp_path: Path) -> None:
     run, record = tmp_path / "run", tmp_path / "run" / "run.json"
     words = ("run", ROOT / "examples/gpt.py", "--dir", run, "--deadline", 60, *sets(blocks=1, width=16, batch=4))

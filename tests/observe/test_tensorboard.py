@@ -16,8 +16,10 @@ from tests.support.harness import JOBS, Command, bits_of, sets, unbroken
 from tests.support.servers import S3Server
 from unbroken.checkpoint.records.logs import history_log
 from unbroken.checkpoint.store import open_store
-from unbroken.events import Evicted, Stepped
+from unbroken.events import Evaluated, Evicted, SetResult, Stepped
+from unbroken.observe.scalars import scalars_of
 from unbroken.observe.tensorboard import FOLDER, update_event_files
+from unbroken.observe.totals import Totals
 
 JOB = JOBS / "varied.py"
 
@@ -95,3 +97,13 @@ def test_an_eviction_that_two_coordinators_have_recorded_counts_once(tmp_path: P
         log.flush()
         update_event_files(store)
     assert read_back(str(tmp_path), tmp_path / "copy")["membership/evictions"] == [(1, 1), (2, 1), (3, 2)]
+
+
+def test_a_set_that_a_resume_adds_gets_its_first_point_and_no_other_is_repeated() -> None:
+    def evaluated(step: int, *names: str) -> Evaluated:
+        return Evaluated(1.0, step, 0.5, 2, sets=tuple(SetResult(0.5, 1, {}, name) for name in names))
+
+    totals = Totals()
+    events = evaluated(10, "web"), *[evaluated(10, "web", "code")] * 2, evaluated(20, "web", "code")
+    tags = [list(scalars_of(event, totals)) for event in events]
+    assert tags == [["eval/web/loss"], ["eval/code/loss"], [], ["eval/web/loss", "eval/code/loss"]]

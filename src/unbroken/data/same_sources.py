@@ -1,7 +1,7 @@
 """Tells which of a fork's sources is which of its ancestors', and refuses the fork where it would have to guess.
 
 A source is an earlier one if it has all of that one's sampled examples, at the same indices or moved by new examples.
-Any other source is new, unless it could be an earlier one that is left over. Then the user says so, with `--sources`.
+Any other source is new only if no earlier one is left over. Otherwise the user says what it is, with `--sources`.
 """
 
 import os
@@ -189,14 +189,11 @@ class Matcher:
         if match := self.matches.get(number):  # A source that came later may have been this one with a transform.
             is_in_doubt = match.earlier >= self.of_parent and not self.earlier[match.earlier].is_distinct
             return is_in_doubt and other < match.earlier and has_its_length
-        if other < self.of_parent and self.lone_place is None:
-            return True
-        if own.files != earlier.files and not set(own.files).isdisjoint(earlier.files):
-            return True
-        if has_its_length:
-            as_if_new = self.lone_place, own.order.seed, None
-            return (earlier.order.offset, earlier.order.seed, earlier.order.carried) != as_if_new
-        return self._has_any_sample(number, other) or bool(self._alignments(number, other))
+        # No sample can show that data is new: it may be the same text in longer windows, or have grown at both ends.
+        as_if_new = self.lone_place, own.order.seed, None
+        is_read_alike = (earlier.order.offset, earlier.order.seed, earlier.order.carried) == as_if_new
+        has_other_shards = own.files != earlier.files and not set(own.files).isdisjoint(earlier.files)
+        return has_other_shards or not (has_its_length and is_read_alike)
 
     def _has_any_sample(self, number: int, other: int) -> bool:
         """As far from the start as it was, or from the end."""

@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from unbroken.agent.reference import load_checkpoint
 from unbroken.checkpoint import forgotten
 from unbroken.checkpoint.catalog import is_kept, saved_steps
 from unbroken.checkpoint.records.in_doubt import refuse_if_in_doubt
@@ -14,10 +15,13 @@ from unbroken.errors import Damaged, Refused
 from unbroken.events import Evaluated
 from unbroken.numerics import reference
 from unbroken.numerics.job_file import JobFile
+from unbroken.numerics.model import Model
 from unbroken.observe.history import open_run
-from unbroken.observe.replay import model_at, preflight_of_run
+from unbroken.observe.replay import model_of_run, preflight_of_run
 from unbroken.preflight.fingerprint import PreflightResult, bits_differences, job_differences
 from unbroken.preflight.texts.changes import compare
+
+_TRIES = 5
 
 
 def evaluate(directory: str, file: JobFile, step: int | None, warn: Callable[[str], None]) -> Evaluated:
@@ -28,21 +32,29 @@ def evaluate(directory: str, file: JobFile, step: int | None, warn: Callable[[st
     preflight = preflight_of_run(directory, store, file)
     if not (held_out := preflight.profile.held_out):
         raise Refused(f"{file.path} has no held-out set. Give its Job an eval_dataset and an eval_every.")
-    step = _choose_step(store, step)
-    if difference := difference_from_run(store, run, preflight, step, warn):
-        is_older = (pinned := TextPin(store).job) and not pinned.future
-        remedy = ", and in a run of an earlier version only after one start with its own command" * bool(is_older)
+    if difference := difference_from_run(store, run, preflight, _choose_step(store, step), warn):
+        is_older = not (pinned := TextPin(store).job) or not pinned.future
+        remedy = ", and in a run of an earlier version only after one start with its own command" * is_older
         raise Refused(
             f"The run cannot be evaluated with {file.path}: {difference}. Only the evaluation may differ{remedy}."
         )
-    try:
-        model = model_at(step, directory, store, run, file, preflight)
-    except Damaged:
-        if is_kept(store, step):
-            raise
-        raise Refused(f"The run has pruned step {step} meanwhile. Keep one with `unbroken save --keep`.") from None
+    model = model_of_run(directory, store, run, file, preflight)
     model.step_readers = preflight.profile.step_readers
-    return reference.evaluate(model, step, held_out.micro_batches)
+    reference.build_whole(model)
+    return reference.evaluate(model, _load(model, store, step), held_out.micro_batches)
+
+
+def _load(model: Model, store: Store, wanted: int | None) -> int:
+    """Returns the step. A live run may prune its newest checkpoint as soon as it has the next."""
+    for _ in range(_TRIES if wanted is None else 1):
+        step = _choose_step(store, wanted)
+        try:
+            load_checkpoint(model, store, step)
+            return step
+        except Damaged:
+            if is_kept(store, step):
+                raise
+    raise Refused(f"The run has pruned step {step} meanwhile. Keep one with `unbroken save --keep`.")
 
 
 def _choose_step(store: Store, step: int | None) -> int:
@@ -61,9 +73,12 @@ def difference_from_run(
     """As for a resume, but another processor or other versions of libraries are fine."""
     here, bits = preflight.job, read_bits(store)
     differences = list(job_differences(replace(run.job, held_out=here.held_out), here, trained=step))
-    if pinned := TextPin(store).job:
+    pin = TextPin(store)
+    if pinned := pin.job:
         texts = {name: text for name, text in pinned.texts.items() if text.kind != "library"}
         differences += compare(replace(pinned, texts=texts), preflight.texts).refused
+    else:  # A run of an earlier version has only its arguments.
+        differences += pin.compare(preflight, run.file, 0).refused
     if bits and not differences:
         if any(bits_differences(replace(bits, examples={}, layers={}, without_ramp={}), preflight.bits)):
             warn("This machine's arithmetic is not the run's: last digits may differ, and layers are not compared.")

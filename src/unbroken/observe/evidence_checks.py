@@ -82,8 +82,19 @@ def _outvoted_for_good(events: Sequence[Event]) -> Iterator[tuple[str, int]]:
 class EvidenceCheck:
     """Streams the evidence records. It keeps one copy of what replicas agree on, so memory stays small."""
 
-    def __init__(self, run: RunRecord, events: Sequence[Event], steps: Mapping[int, Stepped], first: int = 0) -> None:
-        """Of the steps before `first`, some or all of the evidence has been deleted."""
+    def __init__(
+        self,
+        run: RunRecord,
+        events: Sequence[Event],
+        steps: Mapping[int, Stepped],
+        first: int = 0,
+        earlier: Sequence["EvidenceCheck"] = (),
+    ) -> None:
+        """Of the steps before `first`, some or all of the evidence has been deleted.
+
+        If this checks the workers of one `lr_scheduler`, the `earlier` ones have checked those of the run's others.
+        """
+        self._earlier = earlier
         self.after: dict[int, dict[str, Digests]] = defaultdict(dict)  # By step and layer state name.
         self.updates = 0
         self.comparisons = 0  # How often a layer state's hashes were compared with a peer replica's.
@@ -133,6 +144,11 @@ class EvidenceCheck:
         yield from self._check_chain()
         for step in sorted(self._steps):
             yield from self._check_report(self._steps[step])
+
+    def contradicts(self, step: int, name: str, digests: Digests) -> bool:
+        """Whether the workers had another state after that step. They may have loaded an earlier schedule's."""
+        had = [check.after[step].get(name) for check in (self, *self._earlier)]
+        return had[0] is not None and digests not in had
 
     def witnessed(self) -> int:
         """The number of steps for which the workers logged every layer state and every micro-batch."""
@@ -211,8 +227,8 @@ class EvidenceCheck:
     def _check_chain(self) -> Iterator[Finding]:
         """Each update must start from the state that the previous step left, not a stale or half-updated one."""
         for (step, name, digests), worker in self._before.items():
-            is_known = self.after[step - 1].setdefault(name, digests) == digests
-            if not is_known and (step - 1, name, digests) not in self._of_format_2:
+            self.after[step - 1].setdefault(name, digests)
+            if self.contradicts(step - 1, name, digests) and (step - 1, name, digests) not in self._of_format_2:
                 yield Promise.MEMBERSHIP, f"at step {step}, {worker} updated a stale copy of layer state {name}"
 
     def _check_report(self, report: Stepped) -> Iterator[Finding]:

@@ -1,6 +1,7 @@
 """Opens a run's directory for reading, and lists its events for `unbroken history`."""
 
 import os
+import shlex
 import stat
 from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, suppress
@@ -12,6 +13,7 @@ from unbroken.checkpoint import ledger
 from unbroken.checkpoint.catalog import newest_step
 from unbroken.checkpoint.ledger.changes import Save
 from unbroken.checkpoint.records.logs import changed_results, count_terms, read_terms
+from unbroken.checkpoint.records.own_jobs import is_own_job
 from unbroken.checkpoint.records.results import without_metrics
 from unbroken.checkpoint.records.run import RunRecord, read_run
 from unbroken.checkpoint.records.texts import has_changed_metrics
@@ -36,6 +38,16 @@ def open_run(directory: str) -> tuple[Store, RunRecord]:
 
 
 def trusted_job_file(directory: str) -> JobFile:
+    """The job that the run has recorded, if this user has trained it. A copy of a stranger's run may name any code."""
+    file = _privately_recorded_job(directory)
+    if not is_own_job(file):
+        flags = shlex.join(["--job", file.path, *(word for argument in file.arguments for word in ("--set", argument))])
+        shown = flags if flags.isprintable() else ascii(flags)
+        raise Refused(f"The run names a job that you have not trained from this home. If you trust it, add {shown}")
+    return file
+
+
+def _privately_recorded_job(directory: str) -> JobFile:
     """The job file that run.json names. Refused if others can write run.json, since they could choose what code runs.
 
     Its folder counts too: whoever can write there can give that name to any of this user's files. The permissions are

@@ -1,6 +1,6 @@
 """Checks that a run's history is consistent. Several coordinators wrote it, and during a partition two at once."""
 
-from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import pairwise
 
 from unbroken.events import Evaluated, Event, Finished, LaidOut, Restored, Saved, Started, Stepped, differing_metrics
@@ -67,21 +67,22 @@ def compare_evaluations(terms: Sequence[Term], others: Mapping[int, Evaluated], 
                 yield Promise.EXACT, f"{differs}: {metric} {own} and {theirs}"
 
 
-def check_evaluations(terms: Sequence[Term], held_out: HeldOut | None, found: Container[int]) -> Iterator[Finding]:
+def check_evaluations(terms: Sequence[Term], held_out: HeldOut | None, later: Sequence[Term] = ()) -> Iterator[Finding]:
     """An evaluation is due before the next step is reported, and the final one before the last checkpoint.
 
-    The `terms` are all that had this `held_out`. `found` has the steps that count as evaluated.
+    The `terms` are all that had this `held_out`. Only their own evaluations count, but `later` ones may retract.
     """
     if held_out is None:
         return
     due = set[int]()
-    for event in (event for term in terms for event in term):
+    retractions = [event for term in later for event in term if isinstance(event, Started)]
+    for event in (*(event for term in terms for event in term), *retractions):
         if isinstance(event, Finished):
             due.add(event.step)
         elif isinstance(event, Started):  # An evaluation is retracted with the step after it.
             due -= {event.retracts_from - 1, event.discards_from - 1}
     due |= {step - 1 for step in first_reports(terms) if (step - 1) % held_out.every == 0}
-    for step in sorted(step for step in due if step not in found):
+    for step in sorted(due - evaluations(terms).keys()):
         yield Promise.EXACT, f"the history lacks the evaluation of step {step}"
     yield from compare_evaluations(terms, evaluations(terms), "another report of it")
 

@@ -111,22 +111,15 @@ def _load_model(
         *(other_bits(store, bits, preflight) if bits else ()),
     ]:
         raise Refused(f"The run cannot be replayed with {file.path} here: {differences[0]}.")
-    return model_at(start, directory, store, run, file, preflight, last), preflight
+    model = model_of_run(directory, store, run, file, preflight, last)
+    build_whole(model)
+    load_checkpoint(model, store, start)
+    return model, preflight
 
 
 def preflight_of_run(directory: str, store: Store, file: JobFile) -> PreflightResult:
     preflight = preflight_in_child(file, revision=older_runs.revision_of(store))
     return older_runs.guarded(preflight, store, directory)
-
-
-def model_at(
-    step: int, directory: str, store: Store, run: RunRecord, file: JobFile, preflight: PreflightResult, last: int = 0
-) -> Model:
-    """The whole model, with the state of that checkpoint."""
-    model = model_of_run(directory, store, run, file, preflight, last)
-    build_whole(model)
-    load_checkpoint(model, store, step)
-    return model
 
 
 def model_of_run(

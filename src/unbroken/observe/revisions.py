@@ -2,11 +2,12 @@
 
 import math
 from collections.abc import Iterable, Iterator, Sequence
-from itertools import chain, pairwise
+from itertools import pairwise
 
 from msgspec.structs import replace
 
 from unbroken.checkpoint import ledger
+from unbroken.checkpoint.manifest import Manifest, attempt_of
 from unbroken.checkpoint.records.logs import Evidence, count_terms, read_evidence
 from unbroken.checkpoint.records.run import RunRecord
 from unbroken.checkpoint.records.texts import first_future
@@ -14,7 +15,9 @@ from unbroken.checkpoint.store import Store
 from unbroken.events import Restored, Started
 from unbroken.numerics.data_order import HeldOut
 from unbroken.numerics.digests import Digests
-from unbroken.observe.history_checks import Term, evaluations, first_reports
+from unbroken.observe import history_checks
+from unbroken.observe.history_checks import Term
+from unbroken.observe.promises import Finding
 
 
 def by_evaluation(store: Store, run: RunRecord, terms: Sequence[Term]) -> list[tuple[Sequence[Term], HeldOut | None]]:
@@ -26,10 +29,11 @@ def by_evaluation(store: Store, run: RunRecord, terms: Sequence[Term]) -> list[t
     return [(terms[start:end], one) for (start, end), one in zip(pairwise(cuts), held_out, strict=True)]
 
 
-def evaluated_steps(periods: Sequence[Sequence[Term]], index: int) -> set[int]:
-    """For one of `by_evaluation`'s periods. An earlier period's evaluation is none of a step that this one trained."""
-    steps = [evaluations(terms).keys() for terms in periods]
-    return set(chain(*steps[:index])).difference(first_reports(periods[index])).union(*steps[index:])
+def check_evaluations(periods: Sequence[tuple[Sequence[Term], HeldOut | None]]) -> Iterator[Finding]:
+    """Takes those of `by_evaluation`."""
+    for index, (own, held_out) in enumerate(periods):
+        later = [term for terms, _ in periods[index + 1 :] for term in terms]
+        yield from history_checks.check_evaluations(own, held_out, later)
 
 
 def comparable_evidence(store: Store, terms: Sequence[Term], evidence: Iterable[Evidence]) -> Iterator[Evidence]:
@@ -47,11 +51,18 @@ def comparable_evidence(store: Store, terms: Sequence[Term], evidence: Iterable[
 
 
 def evidence_by_schedule(store: Store, terms: Sequence[Term]) -> Iterator[Iterator[Evidence]]:
-    """One schedule's replicas must agree in full. Yields nothing if `comparable_evidence` hides no hash."""
+    """One schedule's states must agree in full. Yields nothing if `comparable_evidence` hides no hash."""
     if _repeated_steps(store, terms):
         cuts = [0, *(one.before for one in ledger.read(store).revisions_of("lr_scheduler")), math.inf]
         for start, end in pairwise(cuts):
             yield (one for one in read_evidence(store) if start <= one.generation < end)
+
+
+def schedule_of(store: Store, manifest: Manifest) -> int:
+    """The place in `evidence_by_schedule` of the workers that wrote this checkpoint."""
+    attempts = filter(None, (attempt_of(shard.path) for shard in manifest.shards))
+    generation = max((seq.generation for _, seq in attempts), default=0)
+    return sum(one.before <= generation for one in ledger.read(store).revisions_of("lr_scheduler"))
 
 
 def _repeated_steps(store: Store, terms: Sequence[Term]) -> list[range]:

@@ -9,6 +9,7 @@ from unbroken.observe.totals import Totals
 def scalars_of(event: events.Event, totals: Totals) -> dict[str, float]:
     """By tag, at the event's step. Adds the event to `totals`, and is empty if it repeats an earlier one."""
     saved_at = totals.saved_at
+    new_sets = totals.new_sets(event) if isinstance(event, events.Evaluated) else []
     if not totals.add(event):
         return {}
     match event:
@@ -26,7 +27,7 @@ def scalars_of(event: events.Event, totals: Totals) -> dict[str, float]:
             }
         case events.Evaluated():
             tagged: dict[str, float] = {}
-            for one in event.each_set():
+            for one in new_sets:
                 tagged |= _tagged(f"eval/{one.name}" if one.name else "eval", {"loss": one.loss} | one.metrics)
             return tagged
         case events.Saved():

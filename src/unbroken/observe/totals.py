@@ -24,6 +24,7 @@ class Totals(msgspec.Struct):
     steps: int = 0
     tokens: float = 0.0
     evaluated: int = -1  # The highest step evaluated.
+    evaluated_sets: dict[str, int] = {}  # Likewise by the sets' names, since a resume may add a set.
     saved: int = 0  # The step of the newest checkpoint.
     saved_at: float = 0.0
     workers: int = 0
@@ -59,9 +60,10 @@ class Totals(msgspec.Struct):
             case events.LaidOut():
                 return self._add_layout(event)
             case events.Evaluated():
-                if event.step <= self.evaluated:
+                if not (new := self.new_sets(event)):
                     return False
-                self.evaluated = event.step
+                self.evaluated = max(self.evaluated, event.step)
+                self.evaluated_sets = self.evaluated_sets | {one.name: event.step for one in new}
             case events.Saved():
                 if event.step <= self.saved:
                     return False
@@ -87,6 +89,11 @@ class Totals(msgspec.Struct):
                 self.restores += 1
                 self._set_cause("faults")
         return True
+
+    def new_sets(self, event: events.Evaluated) -> list[events.Evaluated]:
+        """Those of its results that repeat no earlier one."""
+        unknown = -1 if self.evaluated_sets else self.evaluated  # Stored totals may lack the names.
+        return [one for one in event.each_set() if event.step > self.evaluated_sets.get(one.name, unknown)]
 
     def copy(self) -> "Totals":
         return msgspec.structs.replace(self, seconds=dict(self.seconds))

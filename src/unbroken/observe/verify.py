@@ -1,7 +1,6 @@
 """`unbroken verify`: checks a run's history, checkpoints and worker evidence. The run may be live."""
 
 from collections.abc import Iterator, Mapping, Sequence
-from functools import partial
 
 from unbroken.agent.init_from.parent import objections
 from unbroken.checkpoint import attempts, catalog, ledger
@@ -53,24 +52,20 @@ def _verify(directory: str, against: str | None) -> Verification:
     # A report with the very same time is the same report: the other directory is this one, or a copy of it.
     independent = [step for step in common if steps[step].time != other_steps[step].time]
     periods, evaluations = revisions.by_evaluation(store, run, terms), history_checks.evaluations(terms)
-    evaluated = partial(revisions.evaluated_steps, [own for own, _ in periods])
     found = [
         *((Promise.EXACT, change) for change in changed_results(store)),
         *history_checks.check_steps(terms, steps, run.first_step, saved),
         *history_checks.check_examples(steps, run.order),
-        *(
-            finding
-            for index, (own, held_out) in enumerate(periods)
-            for finding in history_checks.check_evaluations(own, held_out, evaluated(index))
-        ),
+        *revisions.check_evaluations(periods),
         *history_checks.compare_evaluations(periods[-1][0], other_evaluations, str(against)),
         *history_checks.check_layouts(terms, run.layer_states),
         *history_checks.check_no_rollback(terms),
         *evidence.check(revisions.comparable_evidence(store, terms, read_evidence(store))),
     ]
-    for own in revisions.evidence_by_schedule(store, terms):
-        again = EvidenceCheck(run, events, steps, evidence_from).check(own)
-        found += [finding for finding in again if finding[0] is Promise.REPLICAS and finding not in found]
+    by_schedule: list[EvidenceCheck] = []
+    for records in revisions.evidence_by_schedule(store, terms):
+        by_schedule.append(EvidenceCheck(run, events, steps, evidence_from, tuple(by_schedule)))
+        found += [one for one in by_schedule[-1].check(records) if one[0] is not Promise.EXACT and one not in found]
     state = ledger.read(store)
     found += [(Promise.EXACT, doubt) for doubt in _doubts(state, events)]
     for step in common:
@@ -84,7 +79,7 @@ def _verify(directory: str, against: str | None) -> Verification:
     found += [(Promise.CHECKPOINTS, problem) for problem in damaged_records(store, run, state)]
     for save in (*state.checkpoints, *state.set_aside):
         if save.step not in given_up:
-            found += _check_checkpoint(store, run, save, evidence.after[save.step])
+            found += _check_checkpoint(store, run, save, evidence.after[save.step], by_schedule)
     checked = {
         Promise.CHECKPOINTS: f"rehashed the saves of steps {checkpoints}" if checkpoints else "no checkpoint yet",
         Promise.REPLICAS: f"{pairs} pairs of hashes compared" if (pairs := evidence.comparisons) else "none to compare",
@@ -146,7 +141,9 @@ def _doubts(state: ledger.LedgerState, events: Sequence[Event]) -> list[str]:
     return doubts
 
 
-def _check_checkpoint(store: Store, run: RunRecord, save: Save, witnessed: Mapping[str, Digests]) -> list[Finding]:
+def _check_checkpoint(
+    store: Store, run: RunRecord, save: Save, witnessed: Mapping[str, Digests], by_schedule: Sequence[EvidenceCheck]
+) -> list[Finding]:
     """Reports nothing if a live run deleted the checkpoint meanwhile. `witnessed` has the workers' state hashes."""
     step = save.step
     try:
@@ -156,7 +153,8 @@ def _check_checkpoint(store: Store, run: RunRecord, save: Save, witnessed: Mappi
     else:
         reported = [report.hash for report in read_steps(store, range(step, step + 1))]
         reported = [run.origin.hash_in_fork] if run.origin and step == run.first_step else reported
-        problems = list(_check_manifest(manifest, witnessed, reported))
+        own = by_schedule[revisions.schedule_of(store, manifest) :][:1] if by_schedule else []
+        problems = list(_check_manifest(manifest, witnessed, own, reported))
         for shard in manifest.shards:
             try:
                 read_checked(store, shard, run)
@@ -165,11 +163,14 @@ def _check_checkpoint(store: Store, run: RunRecord, save: Save, witnessed: Mappi
     return [(Promise.CHECKPOINTS, text) for text in problems] if problems and catalog.is_kept(store, step) else []
 
 
-def _check_manifest(manifest: Manifest, witnessed: Mapping[str, Digests], reported: list[str]) -> Iterator[str]:
+def _check_manifest(
+    manifest: Manifest, witnessed: Mapping[str, Digests], of_its_schedule: Sequence[EvidenceCheck], reported: list[str]
+) -> Iterator[str]:
     path = manifest.path
     if reported not in ([], [manifest.hash]):  # `check_steps` reports a step that the history lacks.
         yield f"{path} does not have the hash that the history gives for step {manifest.step}"
     for name, digests in witnessed.items():
         saved = manifest.layer_states.get(name)
-        if not saved or digests not in (saved, Digests(saved.weights, "")):  # See `comparable_evidence`.
+        is_alike = saved and digests in (saved, Digests(saved.weights, ""))  # See `comparable_evidence`.
+        if not (saved and is_alike) or any(check.contradicts(manifest.step, name, saved) for check in of_its_schedule):
             yield f"layer state {name} in {path} is not what the workers had after step {manifest.step}"

@@ -15,6 +15,7 @@ from unbroken.agent.init_from.parent import find_parent, refusal
 from unbroken.checkpoint import attempts, catalog
 from unbroken.checkpoint.origin import Origin
 from unbroken.checkpoint.records.model_record import read_definitions
+from unbroken.checkpoint.records.own_jobs import note_own_job
 from unbroken.checkpoint.records.run import RunRecord, read_run, stored_run
 from unbroken.checkpoint.records.verdicts import read_verdicts
 from unbroken.checkpoint.store import Store, StoreError, open_store
@@ -112,6 +113,8 @@ def open_or_begin(
         run = register_run(origin)
     except Refused as error:
         raise Refused(f"{error}{_advice_to_fork(flag, store, directory, preflight)}") from None
+    if preflight.file:
+        note_own_job(preflight.file)
     if flag and not found:
         _refuse_another_origin(flag, run)  # Another host may have been first, with another flag.
     if run.origin and run.first_step and not catalog.newest_step(store):

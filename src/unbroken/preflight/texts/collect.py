@@ -19,6 +19,7 @@ from unbroken.job_arguments import split_settings, value_like
 from unbroken.numerics.digests import digest
 from unbroken.numerics.future import PARTS, Part
 from unbroken.numerics.job_file import JobFile
+from unbroken.numerics.revision import job_revision
 from unbroken.preflight.fingerprint import PreflightResult
 from unbroken.preflight.texts.changes import Inputs, JobTexts, Kind, Text
 from unbroken.preflight.texts.formatting import parsed_yaml, without_formatting
@@ -90,10 +91,11 @@ def collect(job: Job, file: JobFile, imported: Iterable[str], read: Collection[s
     arguments, values = _arguments(modules[JOB_FILE].tree, file)
     texts, sources = _of_files(modules, files_of_settings(job, read))
     futures = dict.fromkeys(PARTS, "")
+    is_older = job_revision(job) <= 5
     for name, module in sorted(modules.items()):
         if name == JOB_FILE or may_set_a_future(module.tree):
             key = name if name == JOB_FILE else f"the module {name}"
-            texts[key], hashes = _with_freer_code(texts[key], module.tree, name == JOB_FILE, values)
+            texts[key], hashes = _with_freer_code(texts[key], module.tree, name == JOB_FILE, values, is_older)
             futures |= {part: futures[part] + hashed for part, hashed in hashes.items()}
     texts = arguments | texts | library_texts(libraries | _BEHIND_CAUSAL_LM.intersection(sys.modules))
     nodes = [node for module in modules.values() for node in ast.walk(module.tree)]
@@ -182,24 +184,27 @@ def _with_freer(text: Text, freer: Text) -> Text:
 
 
 def _with_freer_code(
-    text: Text, tree: ast.Module, is_job_file: bool, arguments: Mapping[str, object]
+    text: Text, tree: ast.Module, is_job_file: bool, arguments: Mapping[str, object], is_older: bool
 ) -> tuple[Text, dict[Part, str]]:
-    """Also returns the module's share of `Collected.futures`."""
-    with_steps, without = (slice_futures(tree, fields, is_job_file) for fields in _WITH_AND_WITHOUT_STEPS)
+    """Also returns the module's share of `Collected.futures`. A run that `is_older` has stored other hashes."""
+    defaults = _other_defaults(tree) if is_job_file and not is_older else {}
+    with_steps, without = (slice_futures(tree, fields, is_job_file, defaults) for fields in _WITH_AND_WITHOUT_STEPS)
     freer = _text("module", _tokens(tree, without.idle), _tokens(tree, with_steps.idle))
     docstrings, hashes = idle_nodes(tree, (), False, is_stricter=True), {}
     for part, nodes in without.of_parts.items():
         trees = [_literal(arguments.get(node.arg)) if isinstance(node, ast.arg) else node for node in nodes]
         tokens = (token for one in trees if not isinstance(one, ast.alias) for token in _tokens(one, docstrings))
-        if kept := [token for token in tokens if not _may_name_data(token, part)]:
+        if kept := [token for token in tokens if not _may_name_data(token, part, is_older)]:
             hashes[part] = _hash(kept)
     return _with_freer(text, replace(freer, metrics=text.metrics)), hashes
 
 
-def _may_name_data(token: Token, part: Part) -> bool:
+def _may_name_data(token: Token, part: Part, is_older: bool) -> bool:
     """Hosts may have their data at different paths. The pins of the data tell two held-out sets of one length apart."""
     word = token.value if isinstance(token, ast.Constant) else None
-    return isinstance(word, str) and (part == "evaluation" or "/" in word)
+    if not isinstance(word, str):
+        return False
+    return part == "evaluation" or ("/" in word and (is_older or _is_path(word)))
 
 
 def _with_stricter(text: Text, stricter: Text) -> Text:
@@ -230,6 +235,13 @@ def _take_defaults(job_file: ast.Module) -> dict[str, object]:
                 others += [ast.Constant(f"{parameter.arg}="), default]
     job.args.defaults, job.args.kw_defaults = others, []
     return values
+
+
+def _other_defaults(job_file: ast.Module) -> dict[ast.AST, set[str]]:
+    """The nodes that `_take_defaults` has left, each with the name of its argument."""
+    nodes = job.args.defaults if (job := job_function(job_file)) else []
+    pairs = zip(nodes[::2], nodes[1::2], strict=True)
+    return {node: {ast.literal_eval(label).removesuffix("=")} for label, default in pairs for node in (label, default)}
 
 
 def _code(kind: Kind, tree: ast.Module, is_job_file: bool = False) -> Text:

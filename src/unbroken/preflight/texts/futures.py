@@ -33,9 +33,11 @@ class Slice(NamedTuple):
     """Those among them that each part uses."""
 
 
-def slice_futures(module: ast.Module, fields: Collection[str], is_job_file: bool) -> Slice:
-    """The other arguments are those of `idle_nodes`."""
-    definitions = dict(_definitions(module)) if is_job_file else {}
+def slice_futures(
+    module: ast.Module, fields: Collection[str], is_job_file: bool, defaults: dict[ast.AST, set[str]] | None = None
+) -> Slice:
+    """The `defaults` go with the arguments of `job()` that they name. The rest is as for `idle_nodes`."""
+    definitions = dict(_definitions(module)) | (defaults or {}) if is_job_file else {}
     roots: dict[Part, list[ast.AST]] = {
         part: list(field_nodes(module, names, is_job_file)) for part, names in _FIELDS.items()
     }
