@@ -244,3 +244,12 @@ def test_an_export_has_the_keys_of_the_state_dict() -> None:
     model.register_buffer("cache", table := torch.ones(1), persistent=False)
     model.register_buffer("table", table)
     assert {key for keys in exported_names(model).values() for key in keys} == model.state_dict().keys()
+
+
+def test_a_buffer_is_saved_and_loaded_whichever_of_its_names_a_layer_uses(forks: Forks, tmp_path: Path) -> None:
+    loop = trained(change="shared", value=0.5)
+    dcp.save(loop.state(), checkpoint_id=tmp_path / "in")
+    run = begin(forks, f"{tmp_path / 'in'}@{SAVED_AT}", tmp_path / "run", "--buffers", "saved", change="shared")
+    assert losses(run) == loop.train(range(SAVED_AT, 4))
+    forks.command("export", tmp_path / "run", tmp_path / "out")
+    torch.testing.assert_close(load_file(tmp_path / "out/model.safetensors"), dict(loop.model.state_dict()))

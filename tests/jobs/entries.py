@@ -81,6 +81,10 @@ class Net(nn.Module):
         self.weight, self.buffer = Holder("weight", change, 0.11), Holder("buffer", change, value)
         self.head = nn.Linear(WIDTH, 1)
         self.register_buffer("value", torch.tensor(value))
+        if change == "shared":  # Each use but the last is one that no `state_dict` has.
+            self.register_buffer("cache", shared := torch.tensor(value), persistent=False)
+            self.blocks[0].spare.shift = shared
+            self.register_buffer("table", shared)
         if change == "unused":
             self.unused = nn.Linear(1, 1)
         if change.endswith("hook"):
@@ -90,7 +94,7 @@ class Net(nn.Module):
     def forward(self, x: Tensor) -> Tensor:
         for block in self.blocks:
             x = block(x)
-        return self.head(self.weight(self.buffer(x))) + self.value
+        return self.head(self.weight(self.buffer(x))) + self.value + getattr(self, "cache", 0)
 
 
 def flip(change: str, module: nn.Module, state: dict[str, Any], *_: object) -> None:

@@ -1,6 +1,7 @@
 """`verify` passes an honest record and catches each kind of tampering. `export` and `status` read the same record."""
 
 import json
+import math
 import os
 import re
 import shutil
@@ -19,7 +20,7 @@ from tests.checkpoint.test_ledger import undo_last_entry
 from tests.checkpoint.test_timelines import current, go_back
 from tests.jobs import keepsake
 from tests.support.checkpoint_runs import JOB, run
-from tests.support.harness import sets, unbroken
+from tests.support.harness import JOBS, sets, unbroken
 from unbroken import events
 from unbroken.checkpoint import attempts, ledger
 from unbroken.checkpoint.catalog import read_manifest, read_shard, saved_steps
@@ -27,7 +28,7 @@ from unbroken.checkpoint.ledger.entries import SNAPSHOT, entry_path, seal
 from unbroken.checkpoint.manifest import Manifest
 from unbroken.checkpoint.records.logs import Evidence, read_evidence, read_terms
 from unbroken.checkpoint.shards import encode, join, write_shard
-from unbroken.checkpoint.store import Store, open_store
+from unbroken.checkpoint.store import Store, StoreError, open_store
 from unbroken.checkpoint.store.base import OverQuota
 from unbroken.comm.messages import SequenceNumber
 from unbroken.device.host import tensor_digest
@@ -383,3 +384,26 @@ def test_a_flipped_bit_in_a_step_s_numbers_is_found(honest: Path, tmp_path: Path
     segment.write_bytes(data)
     assert not (result := verify(str(copy))).ok and "checksum" in str(result)
     assert segment.name in unbroken("history", copy, status=1).errors
+
+
+@pytest.mark.parametrize("refusals", [4, math.inf])
+def test_a_store_that_throttles_breaks_no_promise(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, refusals: float
+) -> None:
+    unbroken("reference", JOBS / "entries.py", "--dir", tmp_path)
+    store, refused = open_store(str(tmp_path)), []
+
+    def throttled(path: str, *arguments: Any, get: Callable[..., Any] = store.get) -> Any:
+        if path.endswith(".safetensors") and len(refused) < refusals:
+            refused.append(path)
+            raise StoreError("503 SlowDown")
+        return get(path, *arguments)
+
+    monkeypatch.setattr(store, "get", throttled)
+    monkeypatch.setattr("unbroken.observe.history.open_store", lambda _: store)
+    if refusals < math.inf:
+        assert verify("s3://bucket/run").ok and len(refused) == refusals
+        return
+    monkeypatch.setattr("unbroken.observe.history._PATIENCE_SECONDS", 0.0)
+    with pytest.raises(Refused, match="cannot be checked now"):
+        verify("s3://bucket/run")

@@ -80,6 +80,23 @@ def exported_names(model: nn.Module) -> dict[str, list[str]]:
     return {form: keys[id(tensor)] for path, tensor in named for form in (path, without_wrappers(path))}
 
 
+def hold_shared_buffers(layer: nn.Module) -> None:
+    """Has a piece save each of the model's buffers that it uses only as one that is not persistent, or as an attribute.
+
+    Otherwise an export could lack that buffer, and a value from a checkpoint would not reach this layer.
+    """
+    if (uncut := vars(layer).get(AROUND, {}).get("")) is None:
+        return
+    used = {id(one) for module in layer.modules() for one in (*module.buffers(recurse=False), *vars(module).values())}
+    unsaved = used - set(map(id, saved_tensors(layer).values()))
+    paths = vars(layer)[OWN_NAMES].paths
+    for path, buffer in saved_tensors(uncut).items() if unsaved else ():
+        if id(buffer) in unsaved and not isinstance(buffer, nn.Parameter):
+            unsaved.remove(id(buffer))
+            paths[name := f"shared_buffer_{len(paths)}"] = path
+            layer.register_buffer(name, buffer)
+
+
 def positions(model: nn.Module, prefix: str = "") -> dict[str, int]:
     """`OwnNames.positions` of an uncut model."""
     position_of = {parameter: position for position, parameter in enumerate(model.parameters())}

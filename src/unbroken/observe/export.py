@@ -37,7 +37,7 @@ from unbroken.observe.export_folder import (
     staging_folder,
     sync,
 )
-from unbroken.observe.history import open_run
+from unbroken.observe.history import open_to_the_end
 
 T = TypeVar("T")
 
@@ -112,7 +112,7 @@ def export_with(
     accept_doubt: bool,
 ) -> int:
     """Calls `write` with a checkpoint that can be trusted, and again if a live run deletes that. Returns its step."""
-    store, run = open_run(directory)
+    store, run = open_to_the_end(directory)
     if "://" in out:
         raise Refused(f"OUT must be a folder on this machine, not {out}.")
     store = forgotten.for_reading(store, step, "--step ")

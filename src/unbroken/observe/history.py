@@ -3,6 +3,7 @@
 import os
 import shlex
 import stat
+import sys
 from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, suppress
 from itertools import chain
@@ -18,10 +19,13 @@ from unbroken.checkpoint.records.results import without_metrics
 from unbroken.checkpoint.records.run import RunRecord, read_run
 from unbroken.checkpoint.records.texts import has_changed_metrics
 from unbroken.checkpoint.store import Store, StoreError, open_store
+from unbroken.checkpoint.store.timeouts import PatientStore
 from unbroken.errors import Damaged, Refused
 from unbroken.events import Event, Evicted, Forked, Saved, SeenEvictions, Stepped, Warned, is_overtaken, is_repeated
 from unbroken.numerics.job_file import JobFile
 from unbroken.observe.history_checks import first_reports, gaps
+
+_PATIENCE_SECONDS = 30.0
 
 
 def open_run(directory: str) -> tuple[Store, RunRecord]:
@@ -33,6 +37,16 @@ def open_run(directory: str) -> tuple[Store, RunRecord]:
     if run is None:
         raise Refused(
             f"There is no run in {directory}. Give the --dir of a `run`, `join` or `reference`, which has a run.json."
+        )
+    return store, run
+
+
+def open_to_the_end(directory: str) -> tuple[Store, RunRecord]:
+    """For a command that reads much, and that a moment's throttling must not end. Its process must not fork."""
+    store, run = open_run(directory)
+    if "://" in directory:
+        store = PatientStore(
+            store, _PATIENCE_SECONDS, lambda error: print(f"Waiting for the store. {error}", file=sys.stderr)
         )
     return store, run
 

@@ -12,15 +12,15 @@ from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.records.logs import changed_results, read_evidence, read_steps, retractions
 from unbroken.checkpoint.records.old_evidence import first_kept_step
 from unbroken.checkpoint.records.run import RunRecord
-from unbroken.checkpoint.store import Store
-from unbroken.errors import Damaged
+from unbroken.checkpoint.store import Store, StoreError
+from unbroken.errors import Damaged, Refused
 from unbroken.events import Evaluated, Event, Failed, Stepped
 from unbroken.numerics.data_order import DataOrder
 from unbroken.numerics.digests import Digests
 from unbroken.observe import history_checks, revisions
 from unbroken.observe.checked_tensors import read_checked
 from unbroken.observe.evidence_checks import EvidenceCheck
-from unbroken.observe.history import comparable_terms, lineage, open_run
+from unbroken.observe.history import comparable_terms, lineage, open_to_the_end
 from unbroken.observe.promises import Finding, Promise, Verification
 from unbroken.observe.record_checks import damaged_records
 
@@ -30,17 +30,19 @@ _MOST_LISTED = 256
 def verify(directory: str, against: str | None = None) -> Verification:
     """`against` is another run to compare with. Raises only if there is no run, or the store is unreachable."""
     try:
-        store = open_run(directory)[0]
+        store = open_to_the_end(directory)[0]
         while True:
             before, result = retractions(store), _verify(directory, against)
             if retractions(store) == before:  # Otherwise the history and the checkpoints may not be of one timeline.
                 return result
     except Damaged as error:
         return Verification({promise: [f"cannot be checked. {error}"] for promise in Promise})
+    except StoreError as error:  # Status 1 would say that a promise was broken.
+        raise Refused(f"The run cannot be checked now: {error}") from None
 
 
 def _verify(directory: str, against: str | None) -> Verification:
-    store, run = open_run(directory)
+    store, run = open_to_the_end(directory)
     other_steps, other_evaluations = _results_of(against) if against is not None else ({}, {})
     saved = catalog.newest_step(store)  # A live run completes its history before it saves.
     # The history is read next: everything that it refers to is then already in the store.
@@ -106,7 +108,7 @@ def _verify(directory: str, against: str | None) -> Verification:
 
 def _results_of(directory: str) -> tuple[dict[int, Stepped], dict[int, Evaluated]]:
     """A run's steps, and the evaluations that it has made as it does now."""
-    store, run = open_run(directory)
+    store, run = open_to_the_end(directory)
     terms = comparable_terms(store, run)
     latest, _ = revisions.by_evaluation(store, run, terms)[-1]
     return history_checks.first_reports(terms), history_checks.evaluations(latest)
