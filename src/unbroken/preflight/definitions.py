@@ -69,7 +69,7 @@ def define(model: Model, index: int) -> Definition:
     functions |= indirect_hashes(f"layer {index}", layer)
     is_library_s = vars(layer).get(AS_BUILT) == modules and index in vars(layer).get(PLACES, ())
     is_library_s = is_library_s and vars(layer)[CONSTANTS] == exact_constants(layer)
-    return Definition(modules, values, is_library_s, functions, may_keep)
+    return Definition(modules, values, is_library_s, functions, may_keep, by_values=_describe_by_values(layer))
 
 
 def describe_functions(job: Job) -> dict[str, str]:
@@ -97,8 +97,21 @@ def describe_layer(layer: nn.Module, with_patches: bool = True) -> dict[str, str
 
     Patches are functions of the job that it has put into a library's class or module.
     """
-    modules = dict(layer.named_modules()) | {f"model.{path}": one for path, one in vars(layer).get(AROUND, {}).items()}
-    return {path: _ModuleText(module, with_patches).hash() for path, module in modules.items()}
+    return {path: _ModuleText(module, with_patches).hash() for path, module in _modules_of(layer).items()}
+
+
+def _describe_by_values(layer: nn.Module) -> dict[str, str]:
+    holders = {path: one for path, one in _modules_of(layer).items() if any(map(_is_of_a_model, vars(one).values()))}
+    return {path: _ValuesText(module, with_patches=True).hash() for path, module in holders.items()}
+
+
+def _modules_of(layer: nn.Module) -> dict[str, nn.Module]:
+    return dict(layer.named_modules()) | {f"model.{path}": one for path, one in vars(layer).get(AROUND, {}).items()}
+
+
+def _is_of_a_model(value: object) -> bool:
+    """Whether it is a configuration of transformers."""
+    return hasattr(type(value), "model_type") and hasattr(type(value), "to_dict")
 
 
 def exact_constants(layer: nn.Module) -> list[str]:
@@ -205,6 +218,21 @@ class _ModuleText:
         yield from (_instructions(function.__code__), function.__defaults__, function.__kwdefaults__)
         yield from (attributes_of(cell).get("cell_contents") for cell in function.__closure__ or ())
         yield from (function.__globals__.get(name) for name in sorted(found.globals))
+
+
+class _ValuesText(_ModuleText):
+    """A configuration that was read from a file has one more attribute, and its keys in another order."""
+
+    def _text(self, value: Any, depth: int) -> str:
+        if not _is_of_a_model(value):
+            return super()._text(value, depth)
+        return super()._text(type(value), depth) + self._settings(value.to_dict(), depth)
+
+    def _settings(self, value: object, depth: int) -> str:
+        if not isinstance(value, dict):
+            return self._text(value, depth + 1)
+        keys = sorted((key for key in value if key not in _IDLE and not str(key).startswith("_")), key=str)
+        return repr([(key, self._settings(value[key], depth + 1)) for key in keys])
 
 
 class _FunctionText(_ModuleText):

@@ -99,6 +99,8 @@ class Definition(msgspec.Struct, frozen=True):
     """Whether `SealedUpdate.may_keep_first_weights` holds for any of its layer states."""
     compiled_hooks: tuple[tuple[str, int], ...] = ()
     """`hooks_by_place`, if anything has been compiled."""
+    by_values: dict[str, str] = {}
+    """Second hashes for the `modules` that hold a configuration of transformers, whether or not a file gave that."""
 
 
 class Samples(msgspec.Struct, frozen=True):

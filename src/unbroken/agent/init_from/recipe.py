@@ -121,7 +121,8 @@ def changed_modules(parent: Sequence[Definition], fork: Sequence[Definition]) ->
     """Names those whose code or settings differ."""
     for index, (was, now) in enumerate(zip(parent, fork, strict=False)):
         for path in was.modules | now.modules:
-            if was.modules.get(path) != now.modules.get(path):
+            has_its_values = path in was.by_values and was.by_values[path] == now.by_values.get(path)
+            if was.modules.get(path) != now.modules.get(path) and not has_its_values:
                 yield f"`{path}` in layer {index}" if path else f"layer {index}"
 
 
