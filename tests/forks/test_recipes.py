@@ -94,7 +94,9 @@ def test_a_fork_may_freeze_and_thaw_weights(forks: Forks, tmp_path: Path) -> Non
 
 def test_other_data_is_read_from_the_parent_s_position(forks: Forks, tmp_path: Path) -> None:
     parent = forks.parent(tmp_path / "parent")
-    fork = forks.reference(tmp_path / "fork", "--init-from", parent, first_changed=0, size=48, eval_every=3)
+    fork = forks.reference(
+        tmp_path / "fork", "--init-from", parent, "--sources", "new", first_changed=0, size=48, eval_every=3
+    )
     assert fork.bits() == after_the_fork(forks.control(first_changed=4 * FORKED_AT)) != after_the_fork(forks.control())
     assert [event["step"] for event in fork.events if event["event"] == "evaluated"] == [6, 8]
     forks.command("verify", tmp_path / "fork")
