@@ -1987,3 +1987,8 @@ Two bugs were planted in the planner, and 117 endless runs were judged by each f
 So these runs did not tell the two new forms apart. The reader's forms of the three checks failed none of 445 seeds that the author's pass. The excuse for spares with no micro-batch stays for seed 6000002433, whose spare is turned away although it would add only 1.9% in the best stage.
 
 `test_a_tie_calls_in_a_spare`, which is new, could not set its case up in two stages once holders were counted by machine. Its set-up now turns every newcomer away, and its assertions are the same. No independent reader has seen that.
+
+## Forks on other data
+
+`test_other_data_is_read_from_the_parent_s_position` and `test_a_new_data_set_is_read_from_the_parent_s_position` now give `--sources new`, [which such a fork needs](bugs/unrecognised-data-passed-for-new.md). Their assertions are the same.
+The plain loop of `tests/forks/test_dcp.py` has a warm-up and a decay, and steps its scheduler as the manual now says. No independent reader has seen these changes.

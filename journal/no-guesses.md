@@ -27,7 +27,7 @@ One choice for all buffers is not enough: a fork with a new seed and a new rotar
 ## A fork never guesses which source is which
 
 A run records four examples of each source, hashed with the contents of their objects, and the names of its shards. A source is an earlier one if all four are found again.
-An unknown source is refused if an earlier one is left over that it could be. A lone data set that replaces another is the ordinary fork, so it is refused only on a sign that the two are related.
+An unknown source is refused if an earlier one is left over that it could be. At first a lone data set was refused only on a sign that the two are related, which [repeated examples](bugs/unrecognised-data-passed-for-new.md).
 
 A source that has grown keeps its epoch. The rest of that epoch is the earlier order's unused examples and the new ones, under one more permutation, so an index still takes constant time and no list is stored.
 After the first epoch, the new examples come first, since only they have never been used. New shards may sort anywhere, as `10.bin` does.
@@ -40,4 +40,4 @@ So the fork also searches for the whole parts whose removal gives back all sampl
 | Going on in a source that has lost examples | The rest of its epoch would have holes at random places, which needs a stored list. Such a source can only be marked as new. |
 | Names for sources in the job | A parent that is already stored has none, and a flag serves that too. |
 
-**What remains.** Two sources of one length that agree in all four samples pass for one. A lone data set without shards or parts that has grown at both ends passes for a new one.
+**What remains.** Two sources of one length that agree in all four samples pass for one.

@@ -172,6 +172,10 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 | [Packed documents saw each other in many types of model](packed-documents-see-each-other.md) | fixed |
 | [A filter on `CausalLM`'s former names picked nothing, with a warning at most](computed-filter-on-former-names.md) | fixed |
 | [`after_step` escaped the seal, so a resume had other bits](after-step-escapes-the-seal.md) | fixed |
+| [`verify` exited 1 if S3 throttled for two seconds](throttled-store-fails-verify.md) | fixed |
+| [A buffer with two names was missing from an export](shared-buffer-is-not-saved.md) | fixed |
+| [`verify` passed a missing evaluation, and any optimizer state in repeated steps](verify-is-lax-after-a-new-future.md) | fixed |
+| [A fork took its parent's data for new data, and repeated examples](unrecognised-data-passed-for-new.md) | fixed |
 | [A skipped step was decided by a guess, and needed a new layout](skip-needed-a-new-layout.md) | fixed |
 | [A flipped bit in a rotary table trained wrong steps, and then ended the run](flip-in-a-constant.md) | fixed |
 | [After a flipped bit, `after_update` missed a step, or got only wrong weights](after-update-is-lost-with-a-corrupt-replica.md) | fixed |
@@ -433,6 +437,7 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 | [On etcd's machine, `join` listened on whichever interface came first](join-listens-on-an-unrelated-interface.md) | fixed |
 | [Strangers' connections could exhaust a host, or block its dashboard](floods-exhaust-a-host.md) | fixed |
 | [`export` ignored the umask](export-ignores-the-umask.md) | fixed |
+| [`replay` ran whatever job a copy of a stranger's run named](copied-run-chooses-the-job.md) | fixed |
 | [A forged checkpoint could put a function, a library's object or a path into an optimizer](checkpoint-could-plant-a-function.md) | fixed |
 | [A host with a wrong token is not refused while the run has no coordinator](wrong-token-between-two-coordinators.md) | fixed |
 | [A writer of the store could choose the file that an optimizer's hook writes to](alias-sets-a-hook-s-path.md) | fixed |
@@ -576,6 +581,10 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 | [On busy hosts, a dead worker's last sighting moved forward, and its eviction was late](sightings-grow-younger.md) | fixed |
 | [The export lacks the extra state of a `model` itself](export-lacks-the-model-s-extra-state.md) | fixed |
 | [A run that was extended kept the rate that its scheduler had for the step after the end](next-rate-outlives-a-new-end.md) | fixed |
+| [TensorBoard lacked the first evaluation of a set that a resume had added](new-set-lacks-its-first-point.md) | fixed |
+| [A fork took its parent's own export for another model](own-export-is-another-model.md) | fixed |
+| [A future that was chosen in a default, or written with a slash, was refused](future-in-a-default-is-refused.md) | fixed |
+| [`evaluate` always failed on a live run whose model builds slowly](evaluate-loses-the-race-with-pruning.md) | fixed |
 | [A coordinator that was elected after the run had finished evicted healthy workers](successor-evicts-a-finished-run.md) | fixed |
 | [Hosts that started one after another all connected to the coordinator](trickling-crowd-is-not-seen.md) | fixed |
 | [A run went back to step 0 without a `restored` event](return-to-step-0-is-not-reported.md) | fixed |
