@@ -17,4 +17,5 @@ Severity: broken promise. Status: open.
 
 **Test.** `tests/simulation/relayed/test_regressions.py::test_a_successor_that_soon_loses_etcd_spares_the_hosts_behind_frozen_relays` and
 `tests/simulation/relayed/test_regressions.py::test_a_host_tells_its_own_coordinator_of_its_frozen_worker` pass.
-`tests/simulation/test_open_seeds.py::test_evictions_are_right_and_in_time_when_all_relays_fail_together` is expected to fail.
+`tests/simulation/relayed/test_regressions.py::test_evictions_are_right_and_in_time_when_all_relays_fail_together` is expected to fail. It is a script for the late event.
+Both open seeds have since got other timings and pass, with no fix. Thirty scripted runs with a starved relay did not show the false event, so that has no test.

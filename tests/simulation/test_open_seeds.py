@@ -12,12 +12,6 @@ def _violates(seed: int, check: str) -> bool:
     return result.check == check
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/evictions-when-all-relays-fail.md")
-@pytest.mark.parametrize(("seed", "check"), [(6000000466, "deadline"), (6000001978, "healthy")])
-def test_evictions_are_right_and_in_time_when_all_relays_fail_together(seed: int, check: str) -> None:
-    assert not _violates(seed, check)
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/late-or-false-evictions.md")
 def test_a_successor_that_misses_half_of_the_workers_reports_them_in_time_although_it_is_cut_off() -> None:
     assert not _violates(30000004306, "unreported")

@@ -241,3 +241,28 @@ def test_a_successor_that_soon_loses_etcd_spares_the_hosts_behind_frozen_relays(
     script.cut(["etcd"], [host.name for host in script.run.hosts])
     script.wait(DEADLINE)
     assert not script.evicted()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/evictions-when-all-relays-fail.md")
+def test_evictions_are_right_and_in_time_when_all_relays_fail_together() -> None:
+    """A relay's worker freezes, then all relays do, and then etcd goes. One test has all seeds, so any may show it."""
+    for seed in JITTERS:
+        script = with_relays(seed, hosts=8, steps=400)
+        script.declare("freeze_worker", "lose_both_relays", "etcd_away")
+        (worker,) = relay_and_leaf(script)[0].workers
+        script.run.faults.injector.touched |= {worker.name}
+        worker.freeze()
+        script.wait(DEADLINE / 2)
+        for relay in [host for host in script.run.hosts if host.connections.relaying]:
+            script.run.faults.injector.touched |= {relay.name}
+            for process in (relay, *relay.workers):
+                process.freeze()
+        script.wait(DEADLINE / 10)
+        script.cut(["etcd"], [host.name for host in script.run.hosts])
+        try:
+            script.wait(0.42 * DEADLINE)
+        except Violation as violation:
+            if violation.check != "deadline":
+                pytest.fail(str(violation))
+            raise
+        assert worker.name in script.evicted()
