@@ -139,7 +139,9 @@ def test_an_evaluation_keeps_to_a_plan_for_lockstep(directory: Path, tmp_path: P
         least = re.search(r"needs (\d+) MiB, of which PyTorch and the job take (\d+) MiB", refused.wait(2).errors)
     assert least and int(least[1]) - int(least[2]) <= 513
     assert int(least[2]) <= 311, "an empty worker takes more memory than at bbf2f81a"
-    memory = int(least[1]) + 2  # Two starts measure PyTorch's share alike within that.
+    # Two starts measure PyTorch's share a little differently, so the second gets the first's figure.
+    agree_on_footprint(open_store(str(directory), make=True), int(least[2]) * MIB)
+    memory = int(least[1]) + 1  # For the rounding.
     with start(directory, job, *layout, "--memory", f"{memory}MiB") as run:
         run.wait_for("evaluated", lambda event: event["step"] >= 1)
         workers = run.all("layout")[-1]["workers"]
