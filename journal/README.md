@@ -48,6 +48,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [commit.md](commit.md) | A step is applied on every worker or on none. |
 | [orders.md](orders.md) | `save`, `stop` and `drain` are signed files in the store, which only the coordinator reads. |
 | [steps-that-were-shown.md](steps-that-were-shown.md) | After a crash, a forecast in the status and a note on each host say which steps count as trained. |
+| [bounded-history.md](bounded-history.md) | Messages carry the newest unrecorded steps, and the rest travels in pieces. |
 | [what-an-order-owes.md](what-an-order-owes.md) | An order succeeds only on a record that covers the highest reported step. |
 | [checked-sums.md](checked-sums.md) | Each addition and rounding of the integer sum has a witness, most of them in every step. |
 | [step-costs.md](step-costs.md) | Why the spot checks' budget of time was undone, and what the integer sum, the hashes and Python cost a step. |

@@ -24,7 +24,21 @@
 | Which hosts began before a stop? | A look at the ledger at the start comes after seconds of imports, and a tester's host was stopped within them. Clocks may differ. | Either is enough. A wrong clock can at worst end a host that its scheduler then restarts. |
 | Wait for a lost host, or give up? | A frozen host may wake and save, but a dead one would make a script wait for ever. | 30 s, with a note at once. Then exit 1 if steps are at stake, and 2 if the run merely has no such host any more. |
 
+## Silence, in both directions
+
+A tester of 0.4.0 found five more cases in which a command took silence for an answer.
+
+| case | now |
+|---|---|
+| The smaller side of a split has the store, and pauses. | If its silent workers could train by themselves, it answers that it is unsure, and no checkpoint pays until they are back or replaced. My first rule asked whether it had lost state, and failed on real hosts: a witness had it all. |
+| The run is silent, seen from a machine that reaches only the store. | Only on the coordinator's machine is a refused port a death. Elsewhere the command waits twelve deadlines, and exits 1. |
+| A coordinator leaves while etcd is away, and records a stop. | The commands and `status` watch the other hosts' beacon for three seconds. |
+| The store is away as the command begins, or at Ctrl-C. | It waits. A withdrawal gets ten seconds, and then a warning. |
+| All workers hang, and a new coordinator waits two deadlines before it reads orders. | It reads them once all hosts and workers are back. |
+
 ## What stays
+
+If both sides of a split can train and only one has the store, that side answers for its own steps. It cannot tell the others from dead hosts, and to wait for those would block every order after any silent loss.
 
 A host that has etcd and the whole model, but not the store, cannot learn of a stop. It computes steps that it can neither save nor record, and exits when the store is back.
 Making every election wait for the store would stall a failover during each outage of the store.

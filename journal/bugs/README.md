@@ -13,6 +13,8 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 | [After a crash during an outage of the store, other machines cannot know the steps that were shown](crash-in-an-outage-hides-shown-steps.md) | a limit |
 | [An older version resumed a run, and erased its changes of the future](older-version-erases-ledger-fields.md) | fixed |
 | [The advice of `history` made a backup unresumable](advice-to-copy-the-history-again.md) | fixed |
+| [After a failover, a stop in a stalled update saved nothing](stop-after-a-failover-in-a-stalled-update.md) | fixed |
+| [`save`, `stop` and `drain` took silence for an answer](orders-take-silence-for-an-answer.md) | fixed |
 | [`drain`, `save` and `stop` exited 0 although steps were lost](order-succeeds-without-its-step.md) | fixed |
 | [With room for twice its stage in `TMPDIR`, a worker still skipped every other copy](last-copy-takes-the-room-of-the-next.md) | fixed |
 | [A run whose ledger had lost a `--retract` could refuse every job](lost-retraction-refuses-every-job.md) | fixed |
@@ -588,6 +590,8 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 | [A coordinator that was elected after the run had finished evicted healthy workers](successor-evicts-a-finished-run.md) | fixed |
 | [Hosts that started one after another all connected to the coordinator](trickling-crowd-is-not-seen.md) | fixed |
 | [A run went back to step 0 without a `restored` event](return-to-step-0-is-not-reported.md) | fixed |
+| [After a long outage of the store, one crash stopped the run](messages-grow-with-an-outage.md) | fixed |
+| [Live hosts wrote their evidence into a backup that was put back](old-hosts-write-evidence-into-a-backup.md) | fixed |
 | [`unbroken stop` missed a host that was starting, frozen or cut off](stop-misses-a-starting-host.md) | fixed |
 | [Gemma 3 and ModernBERT, as a `model`, stop at the first batch with padding](late-padding-stops-a-module.md) | fixed |
 | [A count for a log is refused if it shares a dictionary with a setting](count-among-settings-is-refused.md) | **open** |

@@ -22,6 +22,7 @@ from tests.simulation.system import SimulatedSystem
 from tests.simulation.world import DEADLINE, Process, Thread
 from unbroken import events
 from unbroken.agent.joining import last_stop
+from unbroken.agent.joining.beacon import Beacon
 from unbroken.checkpoint import ledger
 from unbroken.checkpoint.ledger import Ledger, LedgerState
 from unbroken.checkpoint.ledger.changes import Launch
@@ -73,7 +74,8 @@ class OperatedLeader(Leader):
         return None
 
     def _obey(self, standing: dict[str, Any]) -> None:
-        for name, why in self.orders.review(standing, self._hosts).items():
+        size = sum(not host.has_left for host in self.run.hosts)
+        for name, why in self.orders.review(standing, self._hosts, size).items():
             if self.run.network.reaches(self, host := self._hosts[name][0]):
                 self.world.after(self.world.about(0.01), host, host.leave, why)
 
@@ -90,7 +92,8 @@ class OperatedLeader(Leader):
     def _status(self, stopped: bool) -> Status:
         status = describe(self.machine, self.world.now, m.RouteTable(), "", stopped)
         hosts = {*self._hosts, *map(m.host_of, self.machine.membership.live)}
-        return self.orders.added_to(replace(status, launch=LAUNCH, hosts=tuple(sorted(hosts))))
+        status = replace(status, launch=LAUNCH, hosts=tuple(sorted(hosts)), deadline=DEADLINE)
+        return self.orders.added_to(status)
 
     def _enter(self, call: Callable[..., None], *arguments: Any) -> None:
         if self.world.now - self._last > CHECK_SECONDS and self._has_closed():
@@ -127,7 +130,7 @@ class OperatedHost(Host):
         super().__init__(run, name, workers)
         self.shown, self.has_left, self.may_exit = 0, False, False
         self._must_leave: m.Leave | None = None
-        self._left_at = 0.0
+        self._left_at, self._beacon = 0.0, Beacon(Client(run.storage, self), LAUNCH)
         self.world.after(self.world.about(DEADLINE), self, self._watch_the_ledger)
 
     def leave(self, why: m.Leave) -> None:
@@ -147,6 +150,15 @@ class OperatedHost(Host):
             self.leave("stop")
             if state.has_closed(LAUNCH):
                 self._retire()
+
+    def _try_the_store(self, now: float, silence: float) -> None:
+        if silence > CHECK_SECONDS:
+            self._beacon.signal()
+        super()._try_the_store(now, silence)
+
+    def _tend(self, slot: Any) -> None:
+        if self.stopping_since is None:  # A host that stops kills no holder of unsaved steps for a hung call.
+            super()._tend(slot)
 
     def _elect(self, revision: int, vacancy: float) -> None:
         if not self._look().has_closed(LAUNCH):
@@ -230,6 +242,6 @@ class OperatedScript(Script):
         self.world.after(seconds, None, enter)
 
     def _diagnose(self) -> Any:
-        """A host without a coordinator keeps the beacon going, and a frozen coordinator still has its port."""
+        """A frozen coordinator still has its port, and hosts that lack the store still have a claim in etcd."""
         is_live = any(host.running for host in self.run.hosts) or any(one.alive for one in self.run.leaders.values())
         return SimpleNamespace(state="unknown" if is_live else "dead", live=is_live, detail="")

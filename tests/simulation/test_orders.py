@@ -24,9 +24,11 @@ _STEPS = 200
 _KINDS = "kill_worker", "kill_stage", "kill_host", "kill_coordinator", "stop_host", "freeze_host", "partition"
 
 
-def _script(seed: int, hosts: tuple[int, ...] = (0, 2, 2), step: int = 5) -> OperatedScript:
+def _script(seed: int, hosts: tuple[int, ...] = (0, 2, 2), step: int = 5, stages: int = 2) -> OperatedScript:
     rarely = Cadence(seconds=1e6)
-    script = OperatedScript(scenario(hosts, Shape(4, False, 4), LayoutConfig(2, 2), cadence=rarely, steps=_STEPS), seed)
+    script = OperatedScript(
+        scenario(hosts, Shape(4, False, 4), LayoutConfig(stages, stages), cadence=rarely, steps=_STEPS), seed
+    )
     script.until_event(events.Stepped, step=step)
     return script
 
@@ -229,6 +231,64 @@ def test_a_drain_that_cannot_hand_over_names_the_steps_at_stake(seed: int, troub
     trouble(script, script.run.hosts[2])
     command = _ended(script, script.order(_drain("h2")))
     assert command.status == 1 and "Steps 1 to" in command.notes[-1]
+
+
+@jitters
+@pytest.mark.usefixtures("with_and_without_witnesses")
+@pytest.mark.parametrize("give", [_save, LiveRun.stop])
+def test_the_smaller_side_of_a_split_confirms_no_old_step(seed: int, give: Callable[[LiveRun], int]) -> None:
+    """It has the store, which has every step that it knows of. The other side trains on."""
+    script = _script(seed, hosts=(2, 1))
+    script.declare(*_KINDS, "store_outage")
+    script.order(_save)
+    script.until_command(m.Work)
+    script.until(lambda: script.leader.machine.checkpointing.checkpoint)
+    for worker in script.run.workers.values():
+        worker.speed = 0.2
+    script.until(lambda: _saved(script))
+    heal = script.cut(["h0"], ["h1", "etcd", "store"])
+    script.until_event(events.Paused)
+    script.until(lambda: script.run.hosts[0].shown > _saved(script)[0])
+    command = script.order(give)
+    script.wait(3 * DEADLINE)
+    assert command.status != 0
+    heal()
+    script.until(lambda: script.ledger.newest_step >= command.present)
+
+
+@jitters
+@pytest.mark.parametrize("is_ordered", [True, False])
+def test_a_stop_saves_the_state_of_evicted_workers_in_time(seed: int, is_ordered: bool) -> None:
+    """Their calls hang, and no layout tells the new coordinator that it lacks a pipeline."""
+    script = _script(seed, hosts=(1, 1, 1), stages=1)
+    script.declare(*_KINDS, "hang")
+    for worker in script.run.workers.values():
+        worker.hang = 100 * DEADLINE
+    script.until(lambda: all(worker.hung_since is not None for worker in script.run.workers.values()))
+    script.leader.kill()
+    script.wait(1.2 * DEADLINE)
+    if is_ordered:
+        script.order(LiveRun.stop)
+    else:
+        for host in script.run.hosts:
+            host.stop()
+    script.until(lambda: script.ledger.newest_step >= 5, within=2 * DEADLINE)
+
+
+@jitters
+def test_a_run_whose_hosts_wait_for_etcd_is_live(seed: int) -> None:
+    """A coordinator that cannot be replaced records a stop as it leaves."""
+    script = _script(seed, hosts=(2, 2))
+    script.declare(*_KINDS, "etcd_outage")
+    heal = script.cut(["h0", "h1"], ["etcd"])
+    script.wait(2 * DEADLINE)
+    assert _ended(script, script.order(_drain("h0"))).status == 0
+    script.until(lambda: not script.leader.alive)
+    assert script.ledger.ending.outcome == "stopped"
+    stop = script.order(LiveRun.stop)
+    script.wait(2 * DEADLINE)
+    heal()
+    assert _ended(script, stop).status == 0
 
 
 @jitters

@@ -116,6 +116,9 @@ class Worker(Process):
                 self.report()
         elif sender is self.line and isinstance(message, m.Resend):
             self.report()
+        elif isinstance(message, m.Backfill):
+            self.protocol.backfill(message)
+            self.report()
         elif isinstance(message, m.EmergencySave):
             self._emergency.ask(self.protocol, message)
         elif isinstance(message, m.Feed):

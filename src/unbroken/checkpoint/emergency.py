@@ -38,6 +38,7 @@ from unbroken.comm import messages as m
 from unbroken.comm.parties import majority, party_among
 from unbroken.comm.settings import KEPT
 from unbroken.comm.system import REAL_SYSTEM, System
+from unbroken.comm.unrecorded_steps import RECENT
 from unbroken.events import HASHES_DIFFER, Evicted
 from unbroken.numerics.digests import Digests, whole_hash
 
@@ -79,6 +80,9 @@ class EmergencyCheckpoints:
     def contribute(
         self, prefix: str, testimony: m.Testimony, shards: Iterable[tuple[m.ShardId, m.Shard]], history: m.RecentHistory
     ) -> None:
+        step = testimony.state.step  # Whoever commits records the earlier steps from its own memory.
+        recent = tuple(event for event in history.steps if step - RECENT < event.step <= step)
+        history = msgspec.structs.replace(history, steps=recent)
         contribution = Contribution(self._run.launch, testimony, tuple(shards), history)
         self._store.put(prefix + _SUFFIX, msgspec.json.encode(contribution))
         self._known[prefix + _SUFFIX] = contribution

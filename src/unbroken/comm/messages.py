@@ -178,7 +178,7 @@ class RecentHistory(msgspec.Struct, frozen=True):
     """The latest part of the run's history. Workers remember it, so that a failover loses none of it."""
 
     steps: tuple[Stepped, ...] = ()
-    """Steps that were reported, and may not be in the store yet. Their example indices are left out."""
+    """Some reported steps that may not be in the store yet, without examples: see unrecorded_steps.py."""
     recorded: int = 0
     """Every step up to this one is in the store's history."""
     saved: int = 0
@@ -468,6 +468,13 @@ class Learn(_Message, frozen=True):
     """In the first command, the run's step. The learner takes its trial schedulers that far, also in advance."""
     layout: Layout | None = None
     """In the first command, the layout that it is likely to join. It makes its gradient buckets for that in advance."""
+
+
+class Backfill(_Message, frozen=True, omit_defaults=True):
+    """Gives a worker older unrecorded steps, or asks for the piece of them that ends with the step `wanted`."""
+
+    history: RecentHistory = RecentHistory()
+    wanted: int = 0
 
 
 class Agreed(_Message, frozen=True):
@@ -842,6 +849,10 @@ class Report(_Message, frozen=True, omit_defaults=True):
     peer_silences: dict[str, float] = {}
     """Seconds for which it has missed each long silent peer. Unlike for `unreachable`, no new layout shortens them."""
     emergency: EmergencyProgress | None = None
+    lacks: int = 0
+    """The highest unrecorded step that it does not know, although it knows a later one."""
+    piece: RecentHistory | None = None
+    """The answer to `Backfill.wanted`, until the next command."""
 
 
 class Heartbeat(_Message, frozen=True, omit_defaults=True):
@@ -1130,7 +1141,7 @@ class Proof(_Message, frozen=True):
 
 
 ToCoordinator = Report | Heartbeat | Disconnect | HostHeartbeat | ShortHostHeartbeat | StoreReply | ProofRequest
-_AboutTheStore = Permit | CopyShards | Written | EmergencySave | TryStore | StoreRequest
+_AboutTheStore = Permit | CopyShards | Written | EmergencySave | TryStore | StoreRequest | Backfill
 ToWorker = Quiesce | Assign | Work | Learn | Feed | Agreed | Probe | _AboutTheStore | Ping | Resend | Shutdown
 ToRelay = ToCoordinator | Inquiry
 ToHost = EventBatch | Ping | Refusal | Resend | RollCall | RelayState

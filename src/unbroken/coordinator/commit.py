@@ -38,12 +38,13 @@ from unbroken.comm import messages as m
 from unbroken.comm.parties import count_parties
 from unbroken.coordinator import inputs, lone_steps
 from unbroken.coordinator.admission import Admission
+from unbroken.coordinator.backfill import Backfill
 from unbroken.coordinator.balancer import Balancer
 from unbroken.coordinator.catch_up import CatchUpTracker, up_to_date
 from unbroken.coordinator.checkpointing import Checkpointing
 from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.disputes import Referee
-from unbroken.coordinator.effects import EffectQueue
+from unbroken.coordinator.effects import EffectQueue, Record
 from unbroken.coordinator.ending import Ending
 from unbroken.coordinator.evaluations import Evaluations
 from unbroken.coordinator.last_good_step import LastGoodStep
@@ -78,6 +79,7 @@ class CommitProtocol:
     rendezvous: Rendezvous
     admission: Admission
     catch_up: CatchUpTracker
+    backfill: Backfill
     balancer: Balancer
     recovery: Recovery
     checkpointing: Checkpointing
@@ -426,6 +428,8 @@ class CommitProtocol:
         if self._member_missed_a_decision():
             self.quiesce()
             return
+        if self.backfill.is_fetching():
+            return
         agreement = agree(self.config.profile.layer_states(), self.round.state_hashes(), known=self.state)
         # A state from before the newest checkpoint is of no use, since the run never goes behind a reported save.
         held = agreement.state if agreement.state and agreement.state.step >= self.log.saved else None
@@ -442,11 +446,20 @@ class CommitProtocol:
         elif held is None and (step := self.referee.half_undone(self.state)):
             self.referee.undo(step)
             self.quiesce(undo=step)
-        else:
+        elif not (held and self._records_a_backlog(held.step)):
             if held:
                 self._publish(held)
             if not self.out.ended:
                 self._take(next_action(self._situation(held)), held)
+
+    def _records_a_backlog(self, step: int) -> bool:
+        """False once no more steps before `step` are unrecorded than one turn of the loop can publish."""
+        backlog = self.log.take_backlog(step)
+        for event in backlog:
+            if event.evaluated:
+                self.out.request(Record(event.evaluated))
+            self.out.request(Record(event))
+        return bool(backlog)
 
     def _give_up(self, state: m.StateHashes, unconfirmed: tuple[str, ...]) -> None:
         """Gives up an update that lacks its witness, unless that may yet return or the history may confirm it."""
@@ -703,7 +716,7 @@ class CommitProtocol:
         assert isinstance(command, m.Assign)
         if command.step < self.log.saved:
             return self.quiesce()  # A later checkpoint was committed while they loaded.
-        if self.recovery.restore.is_asking_again:
+        if self.recovery.restore.is_asking_again or self.backfill.is_giving(self.round.members):
             return None
         loaded = {worker: self.membership.live[worker].state_hashes for worker in command.layout.workers}
         agreement = agree(self.config.profile.layer_states(), loaded, m.StateHashes(command.step, command.digests))

@@ -19,6 +19,7 @@ from unbroken.checkpoint.store.base import NoRoom
 from unbroken.comm import messages as m
 from unbroken.comm.timings import Stopwatch, silence_limit, timeout_scale
 from unbroken.coordinator.admission import Admission
+from unbroken.coordinator.backfill import Backfill
 from unbroken.coordinator.balancer import Balancer
 from unbroken.coordinator.catch_up import CatchUpTracker
 from unbroken.coordinator.checkpointing import Checkpointing
@@ -107,6 +108,7 @@ class Coordinator:
             config.stop_timeout, config, out, *parts, self.balancer, self.recovery, self.checkpointing, self.evaluations
         )
         self.referee = Referee(config.profile, out, *parts, self.recovery, self.checkpointing, self.ending)
+        self.backfill = Backfill(config.deadline, out, *parts)
         self.commit = CommitProtocol(
             config=config,
             out=out,
@@ -116,6 +118,7 @@ class Coordinator:
             rendezvous=self.rendezvous,
             admission=self.admission,
             catch_up=self.catch_up,
+            backfill=self.backfill,
             balancer=self.balancer,
             recovery=self.recovery,
             checkpointing=self.checkpointing,
@@ -312,6 +315,7 @@ class Coordinator:
     # Workers and hosts.
 
     def hear(self, report: m.Report) -> None:
+        self.backfill.hear(report)
         if not (self._is_routine(report) and self.membership.hear_calm(report)):
             self._hear_in_full(report)
             return

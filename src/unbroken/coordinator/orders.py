@@ -14,6 +14,7 @@ from unbroken.checkpoint.records.orders import Answer, Order
 from unbroken.checkpoint.records.run import Status
 from unbroken.comm.messages import HostHeartbeat, Leave, Work, host_of
 from unbroken.coordinator.coordinator import Coordinator
+from unbroken.coordinator.liveness import SILENCES
 
 _GATHERING = 2
 """Deadlines after which every host that is alive has found a new coordinator."""
@@ -25,13 +26,16 @@ class Orders:
         self._standing: Mapping[str, Order | None] = {}
         self._owed: dict[str, int] = {}
         """By the orders' names. These steps never fall."""
+        self._sure: set[str] = set()
+        """The orders that were read at a time when this coordinator knew all steps."""
+        self._has_gathered = False
         self._left: set[str] = set()
         """The hosts that have said that they are exiting, and have no worker left."""
 
     @property
     def stop_owes(self) -> int | None:
-        """None unless a stop stands."""
-        owed = (self._owes(name, order) for name, order in self._of_kind("stop").items())
+        """None unless a stop stands. If it is unsure, a step more, so that the other side may still save."""
+        owed = (self._owes(name, order) + self._is_unsure(name, order) for name, order in self._of_kind("stop").items())
         return max(owed, default=None)
 
     @property
@@ -63,29 +67,51 @@ class Orders:
                 self._owed[name] = self._owes(name, order)
         self._left.add(heartbeat.host)
 
-    def review(self, standing: Mapping[str, Order | None], hosts: Collection[str]) -> dict[str, Leave]:
-        """Call this every second or so. Returns those of the connected `hosts` that must leave, and why."""
-        if not self._has_gathered():
+    def review(self, standing: Mapping[str, Order | None], hosts: Collection[str], size: int) -> dict[str, Leave]:
+        """Call this every second or so. Returns those of the connected `hosts` that must leave, and why.
+
+        `size` is the number of hosts that the run is known to have had.
+        """
+        self._has_gathered = self._has_gathered or self._is_complete(has_all_hosts=len(hosts) >= size)
+        if not self._has_gathered:
             return {}
         self._standing = standing
         self._owed = {name: self._owes(name, order) for name, order in standing.items() if order}
+        self._sure = {name for name, order in standing.items() if order and not self._is_unsure(name, order)}
         self._coordinator.checkpointing.order(self._wants_a_checkpoint())
         leaving: dict[str, Leave] = dict.fromkeys(hosts if self._of_kind("stop") else (), "stop")
         return leaving | dict.fromkeys(self.drained.intersection(hosts), "drain")
 
-    def _has_gathered(self) -> bool:
+    def _is_complete(self, has_all_hosts: bool) -> bool:
         """A new coordinator must not stop the first hosts that have found it, and take that for the end of the run."""
         coordinator = self._coordinator
         is_overdue = coordinator.membership.now > _GATHERING * coordinator.config.deadline
-        return bool(coordinator.commit.laid_out or coordinator.commit.paused or is_overdue)
+        has_all_workers = has_all_hosts and coordinator.membership.live and not coordinator.membership.awaited
+        return bool(coordinator.commit.laid_out or coordinator.commit.paused or has_all_workers or is_overdue)
 
     def _of_kind(self, kind: str) -> dict[str, Order]:
         return {name: order for name, order in self._standing.items() if order and order.kind == kind}
 
     def _owes(self, name: str, order: Order) -> int:
         """A save owes the steps before it. A stop or a drain also owes those that come until its hosts have left."""
-        is_settled = name in self._owed and order.kind != "stop" and self._left.issuperset(order.hosts)
+        is_settled = name in self._sure and order.kind != "stop" and self._left.issuperset(order.hosts)
         return max(order.step, self._owed.get(name, 0), 0 if is_settled else self._log.reached)
+
+    def _is_unsure(self, name: str, order: Order) -> bool:
+        """Hosts that are only cut off may have shown later steps. An order owes those too, once they are known."""
+        is_open = order.kind == "stop" or (order.kind == "save" and name not in self._sure)
+        return is_open and self._may_be_the_smaller_side()
+
+    def _may_be_the_smaller_side(self) -> bool:
+        """Whether the run is paused, and its silent workers have all that they need to train on by themselves."""
+        commit, membership = self._coordinator.commit, self._coordinator.membership
+        layout, evictions = self._coordinator.balancer.layout, membership.evictions
+        if not (commit.paused and layout):
+            return False
+        silent = {w for w, why in evictions.missing.items() if any(reason.words(why) for reason in SILENCES)}
+        absent = {*silent, *evictions.withheld, *membership.awaited} - membership.live.keys()
+        hold_the_state = not any(absent.isdisjoint(group) for group in layout.replica_groups)
+        return hold_the_state and len(absent) >= commit.paused.need
 
     def _wants_a_checkpoint(self) -> bool:
         """A run that has gone back first computes the steps again. A paused one saves whatever it holds."""
@@ -98,7 +124,8 @@ class Orders:
         if order is None:
             return Answer(is_refused=True)
         left = tuple(host for host in order.hosts if host in self._left)
-        return Answer(step=self._owes(name, order), held=self._held_without(order.hosts), left=left)
+        held, is_unsure = self._held_without(order.hosts), self._is_unsure(name, order)
+        return Answer(step=self._owes(name, order), is_unsure=is_unsure, held=held, left=left)
 
     def _held_without(self, hosts: Collection[str]) -> int | None:
         coordinator = self._coordinator

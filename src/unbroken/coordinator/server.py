@@ -308,7 +308,8 @@ class _Server:
         self._resign(m.term_of(self._coordinator.config.generation))
 
     def _obey(self, standing: dict[str, Order | None]) -> None:
-        self._subscribers.tell_to_leave(self._orders.review(standing, self._subscribers.names))
+        subscribers = self._subscribers
+        subscribers.tell_to_leave(self._orders.review(standing, subscribers.names, subscribers.size))
         if standing:
             self._storage.status = self._status()
 
@@ -429,4 +430,4 @@ class _Server:
         commit = self._coordinator.commit
         is_training = commit.laid_out is not None and commit.paused is None
         may_reach = self._forecast.renew(time.monotonic(), self._coordinator.log.reached, is_training)
-        return self._orders.added_to(replace(status, may_reach=may_reach))
+        return self._orders.added_to(replace(status, may_reach=may_reach, deadline=self._coordinator.config.deadline))

@@ -5,13 +5,14 @@ step's examples, which would be most of the coordinator's traffic. A successor t
 or leaves that to the history's readers if they are many. `verify` compares them with what the workers loaded.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from itertools import takewhile
 
 from msgspec.structs import replace
 
 from unbroken.checkpoint.records.results import RecordedResults
 from unbroken.comm.messages import Decision, Inventory, KeepEvery, RecentHistory, SequenceNumber, StateHashes
+from unbroken.comm.unrecorded_steps import PIECE, UnrecordedSteps
 from unbroken.data.pins import add_pins
 from unbroken.errors import Refused
 from unbroken.events import LoneSteps, Pins, Stepped
@@ -20,6 +21,8 @@ from unbroken.numerics.digests import whole_hash
 
 _MOST_EXAMPLES = 2000
 """How many examples a successor looks up in the data order at once. Each takes 22 µs, in which it answers nobody."""
+_BACKLOG_AT_ONCE = 5000
+"""How many old steps it hands to the store's thread in one turn of its loop."""
 
 
 class StepTimer:
@@ -55,7 +58,7 @@ class StepLog:
         self.saved = 0
         """The step of the newest checkpoint."""
         self.shown = 0
-        """The highest step that the launch has reported, by the word of its workers, its hosts and its last status."""
+        """The highest step that the launch has reported, by the word of its hosts and of its last status."""
         self.keep_every = KeepEvery()
         self.pins: Pins = {}
         """Of the run's data files. It lacks those that only the store has until `found_pins`."""
@@ -64,9 +67,9 @@ class StepLog:
         self._added_pins: Pins = {}
         self._order, self._held_out = order, 0
         self._examples: dict[int, tuple[int, ...]] = {}
-        self._agreed = self._recorded = 0
+        self._agreed = 0
         self._unagreed: dict[int, Decision] = {}
-        self._unrecorded: dict[int, Stepped] = {}
+        self._unrecorded = UnrecordedSteps()
         self._unsent: list[Stepped] = []
 
     @property
@@ -77,7 +80,7 @@ class StepLog:
     @property
     def reached(self) -> int:
         """Like `progress`, but also counts what earlier coordinators have reported, as far as anyone knows."""
-        return max(self.progress, self._recorded, self.shown)
+        return max(self.progress, self._unrecorded.recorded, self._unrecorded.last, self.shown)
 
     @property
     def held_out(self) -> int:
@@ -127,37 +130,60 @@ class StepLog:
 
     def learn(self, inventory: Inventory) -> None:
         """Merges in what a worker remembers from earlier coordinators."""
-        self.saved = max(self.saved, inventory.history.saved)
-        self._unrecorded |= {event.step: event for event in inventory.history.steps if event.step > self._agreed}
-        self.shown = max([self.shown, *(event.step for event in inventory.history.steps)])
-        self._bind(inventory.history.steps)
-        self.recorded(inventory.history.recorded)  # An idle worker remembers steps that have long been in the store.
+        self.learn_history(inventory.history)
         if decision := inventory.decision:
             self.decisions[decision.voted_seq] = decision
             self._held_out = self._held_out or decision.held_out
             if decision.result.step > self._agreed:
                 self._unagreed[decision.result.step] = decision
 
+    def learn_history(self, history: RecentHistory) -> None:
+        self.saved = max(self.saved, history.saved)
+        self.recorded(history.recorded)  # An idle worker remembers steps that have long been in the store.
+        self._unrecorded.add(event for event in history.steps if event.step > self._agreed)
+        self._bind(history.steps)
+
+    @property
+    def highest_missing(self) -> int:
+        """The highest step that an earlier coordinator has left unrecorded, and that this one has yet to learn."""
+        return self._unrecorded.highest_missing(max(self.saved, self._agreed))
+
+    def has_unrecorded(self, step: int) -> bool:
+        return step > self.saved and self._unrecorded.get(step) is not None
+
+    def take_backlog(self, step: int) -> list[Stepped]:
+        """The next of the old steps that an earlier coordinator has left unrecorded, if they are too many to `publish`.
+
+        The run is about to go on from `step`. The hosts have long seen these, so only the history needs them.
+        """
+        first = max(self._agreed, self._unrecorded.recorded, self._unrecorded.highest_missing(0))
+        backlog = self._unrecorded.between(self._agreed, min(first + _BACKLOG_AT_ONCE, step - PIECE))
+        self._take_as_agreed(backlog)
+        return list(backlog)
+
     def publish(self, state: StateHashes, time: float) -> list[Stepped]:
         """The step events that are due, now that the replicas agree on `state`."""
-        events = {step: event for step, event in self._unrecorded.items() if self._agreed < step <= state.step}
+        events = {event.step: event for event in self._unrecorded.between(self._agreed, state.step)}
         if decision := self._unagreed.pop(state.step, None):
             # A step that is computed again adds no pins, and its first report may never reach the store.
             pins = first.pins | decision.pins if (first := self._unrecorded.get(state.step)) else decision.pins
             events[state.step] = replace(decision.event(state.digests, time), pins=pins, held_up=self.held_up)
             self.held_up = False
         due = [events[step] for step in sorted(events)]
-        self._unrecorded |= {event.step: event for event in due if event.step > self._recorded}
+        self._unrecorded.add(due)
         self._unsent += due
-        for event in due:
-            add_pins(self.pins, event.pins)
-            add_pins(self._added_pins, event.pins)
-        self._bind(due)
-        if due:
-            self.last, self._agreed = due[-1], max(self._agreed, due[-1].step)
+        self._take_as_agreed(due)
         if len(due) * self._order.global_batch > _MOST_EXAMPLES:
             return [replace(e, examples=self._examples.get(e.step)) for e in due]
         return [replace(e, examples=self._examples.get(e.step) or self._order.examples(e.step)) for e in due]
+
+    def _take_as_agreed(self, events: Sequence[Stepped]) -> None:
+        for event in events:
+            add_pins(self.pins, event.pins)
+            add_pins(self._added_pins, event.pins)
+        self._bind(events)
+        if events:
+            self.last, self._agreed = events[-1], max(self._agreed, events[-1].step)
 
     def _bind(self, events: Iterable[Stepped]) -> None:
         steps, evaluations = self.reported.steps, self.reported.evaluations
@@ -170,14 +196,19 @@ class StepLog:
                 del results[step]
 
     def recorded(self, step: int) -> None:
-        self._recorded = max(self._recorded, step)
-        self._unrecorded = {s: event for s, event in self._unrecorded.items() if s > self._recorded}
+        self._unrecorded.forget_up_to(step)
 
     def unrecorded(self) -> RecentHistory:
-        """Every reported step that is not in the store yet."""
-        return RecentHistory(tuple(self._unrecorded.values()), self._recorded, self.saved, self.keep_every)
+        """The newest reported steps that are not in the store yet."""
+        return self._with(self._unrecorded.recent())
+
+    def piece_up_to(self, step: int) -> RecentHistory:
+        return self._with(self._unrecorded.piece_up_to(step))
 
     def history(self, full: bool = False) -> RecentHistory:
-        """For the members' next command: the steps reported since their last one, or if `full`, all `unrecorded`."""
+        """For the members' next command: the steps reported since their last one, or if `full`, the `unrecorded`."""
         unsent, self._unsent = tuple(self._unsent), []
-        return self.unrecorded() if full else RecentHistory(unsent, self._recorded, self.saved, self.keep_every)
+        return self.unrecorded() if full else self._with(unsent)
+
+    def _with(self, steps: tuple[Stepped, ...]) -> RecentHistory:
+        return RecentHistory(steps, self._unrecorded.recorded, self.saved, self.keep_every)

@@ -82,6 +82,10 @@ class Stop:
         """Whether the coordinator, a member, or an evicted worker whose state may be needed is waiting to exit."""
         if self.closing or not self.membership.leaving.isdisjoint(self.round.members):
             return True
+        return self._has_evicted_leaver
+
+    @property
+    def _has_evicted_leaver(self) -> bool:
         return any(report.leaving for report, _ in self._evicted.values())
 
     @property
@@ -95,7 +99,7 @@ class Stop:
     def ends_training(self) -> bool:
         """Whether no sound pipeline will be left. Hosts that are left out for their faults may never save the state."""
         live, leaving, usable = self.membership.live.keys(), self.membership.leaving, self.balancer.usable
-        if self.closing or not leaving:
+        if self.closing or not (leaving or self._has_evicted_leaver):
             return self.closing
         return not usable(live - leaving - self.recovery.blame.avoided(live, usable))
 

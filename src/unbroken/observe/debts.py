@@ -23,6 +23,7 @@ class Debt:
     name: str
     step: int = 0
     is_accepted: bool = False
+    is_unsure: bool = False
     left: set[str] = field(default_factory=set)
     _status: Status | None = None
     _answer: Answer | None = None
@@ -38,11 +39,12 @@ class Debt:
         if self._answer.is_refused:
             raise Refused("UNBROKEN_TOKEN is not this run's token. If `unbroken run` made its own, unset the variable.")
         self.is_accepted, self.step = True, max(self.step, self._answer.step)
+        self.is_unsure = self._answer.is_unsure
         self.left.update(self._answer.left)
 
     def is_saved(self, state: LedgerState) -> bool:
         """Until a coordinator has answered, the step may be too low: the status lags, and the token is unproven."""
-        return self.is_accepted and state.newest_step >= self.step
+        return self.is_accepted and not self.is_unsure and state.newest_step >= self.step
 
     def is_safe(self, state: LedgerState) -> bool:
         """Whether the step would survive the loss of the order's hosts."""
@@ -66,14 +68,16 @@ class Debt:
             return Refused(f"The run has no host {silent} any more. It was lost before it could hand over.")
         if silent:
             return UnbrokenError(f"The run has lost {silent} before it could hand over. {self.describe(state)}")
-        if 0 <= self._held_while("paused") < self.step and not self.is_saved(state):
-            return UnbrokenError(f"The run is paused, and has lost a part of its state. {self.describe(state)}")
+        if self.is_unsure or (0 <= self._held_while("paused") < self.step and not self.is_saved(state)):
+            return UnbrokenError(f"The run is paused for lack of hosts. {self.describe(state)}")
         return None
 
     def describe(self, state: LedgerState) -> str:
         """Names the steps that are owed and not saved."""
         saved = state.newest_step
         newest = f"Its newest checkpoint has step {saved}." if saved else "It has no checkpoint."
+        if self.is_unsure:
+            return f"{newest} Hosts that it cannot reach may have later steps."
         if saved >= self.step:
             return newest
         lost = f"Steps {saved + 1} to {self.step} are" if saved + 1 < self.step else f"Step {self.step} is"

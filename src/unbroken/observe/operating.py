@@ -4,29 +4,33 @@ They need no connection to the run. So they work wherever the store does, and a 
 debts.py has the rule by which an order succeeds.
 """
 
+import math
 import secrets
+import socket
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
 
 from unbroken.agent.joining import beacon
+from unbroken.agent.joining.addresses import is_on_this_machine
 from unbroken.agent.joining.order_keys import find_order_key
 from unbroken.agent.joining.startup_checks import is_locked
 from unbroken.agent.processes.worker_processes import machine_name
 from unbroken.checkpoint.ledger import Ledger, LedgerState
 from unbroken.checkpoint.ledger.changes import Change, End, KeepForGood, Stop
 from unbroken.checkpoint.records.orders import Order, OrderBox, OrderKind
-from unbroken.checkpoint.records.run import Status, open_registered, read_written_status
-from unbroken.checkpoint.store import Store, StoreError
-from unbroken.checkpoint.store.timeouts import for_host
+from unbroken.checkpoint.records.run import Status, open_registered, read_run, read_written_status
+from unbroken.checkpoint.store import Store, StoreError, open_store
+from unbroken.checkpoint.store.timeouts import START_DEADLINES, PatientStore
 from unbroken.comm.messages import host_of
+from unbroken.comm.optional_work import begin
 from unbroken.comm.shared_flags import SharedFlags
 from unbroken.comm.system import REAL_SYSTEM, System
 from unbroken.errors import Refused, UnbrokenError
 from unbroken.observe.debts import Debt
 from unbroken.observe.history import open_run
-from unbroken.observe.status import StatusReport
+from unbroken.observe.status import StatusReport, unless_outlived
 from unbroken.observe.status import status as status_report
 
 # All in seconds.
@@ -35,12 +39,23 @@ _POLL = 0.2
 _SILENCE = 3.0  # A live run writes its status or its beacon every second. After this long, `status` is asked.
 _ARRIVAL = 3.0  # A host that has just joined, or has yet to find a new coordinator, is in the status after this long.
 _EXIT = 10.0  # At most so long, `unbroken run` takes to exit after it has recorded its stop.
+_WITHDRAWAL = 10.0
 _LISTED_HOSTS = 50
+_SILENT = "silent"
+"""The ending of a launch that has long shown no sign of life, and whose processes this machine cannot see."""
 
 
 def open_live_run(directory: str, tell: Callable[[str], None]) -> "LiveRun":
+    """Each request waits for a store that is away."""
+
+    def patient(store: Store) -> Store:
+        return PatientStore(store, math.inf, lambda error: tell(f"Waiting for the store. {error}"))
+
+    with suppress(StoreError):  # `open_run` has the message for wrong keys.
+        if directory.startswith("s3://"):  # A directory that is away looks like a wrong path.
+            read_run(patient(open_store(directory)))
     run = open_run(directory)[1].id
-    store = for_host(open_registered(directory, run))
+    store = patient(open_registered(directory, run))
     return LiveRun(directory, store, partial(find_order_key, run), partial(status_report, directory), tell)
 
 
@@ -68,7 +83,7 @@ class LiveRun:
         self._key_of_launch, self._diagnose = key_of_launch, diagnose
         self._tell, self._told = tell, set[str]()
         self._not_live = Refused(f"No run is live in {directory}. `unbroken status` shows how it has ended.")
-        self._state, status = self._ledger.read(), read_written_status(store)
+        self._state, status = self._ledger.read(), self._read_status()
         launch = self._state.launch
         if launch is None or self._state.has_closed(launch.id):
             raise self._not_live
@@ -143,6 +158,8 @@ class LiveRun:
         return hosts
 
     def _require_saved(self, debt: Debt, state: LedgerState) -> None:
+        if self._ending == _SILENT and not debt.is_saved(state):
+            raise UnbrokenError(f"The run is dead, or has long lacked its store. {debt.describe(state)}")
         if not (debt.is_accepted or self._has_shown_life):
             raise self._not_live
         if state.doubt or state.timeline != self._timeline:
@@ -164,6 +181,8 @@ class LiveRun:
             if status.time - first.time > _ARRIVAL:
                 more = f", and {len(status.hosts) - _LISTED_HOSTS} more" if len(status.hosts) > _LISTED_HOSTS else ""
                 raise Refused(f"The run has no host {name!r}. It has {', '.join(status.hosts[:_LISTED_HOSTS])}{more}.")
+        if self._ending == _SILENT:
+            raise UnbrokenError("The run is dead, or has long lacked its store.")
         raise self._not_live
 
     @contextmanager
@@ -182,24 +201,38 @@ class LiveRun:
         finally:
             is_awaited = kind == "stop" or not debt.left.issuperset(hosts)
             if is_refused or not (debt.is_accepted and is_awaited):
-                with suppress(StoreError):
-                    box.withdraw(debt.name)
+                self._withdraw(box, debt)
+
+    def _withdraw(self, box: OrderBox, debt: Debt) -> None:
+        may_stand = debt.order.kind != "save" and not debt.is_accepted
+        try:
+            with suppress(StoreError, OSError):
+                begin("withdraw", lambda _: box.withdraw(debt.name), self._system).outcome(_WITHDRAWAL)
+                may_stand = False
+        finally:  # Also after a second Ctrl-C.
+            if may_stand:
+                self._tell("The order could not be withdrawn, so the run may still obey it, unless you delete orders/.")
 
     def _statuses(self, debt: Debt | None) -> Iterator[Status]:
         """Yields the launch's status again and again, and notes it in `debt`. Ends when the launch does."""
         signs: object = None
         changed_at = unhindered_at = self._system.monotonic()
+        asked_at = -math.inf
         while not self._ending:
             try:
-                status = self._look(debt)
+                began, status = self._system.monotonic(), self._look(debt)
+                if self._system.monotonic() - began > 2 * _SILENCE:  # The run may have lacked the store too.
+                    changed_at = unhindered_at = self._system.monotonic()
                 earlier, signs = signs, (status and status.time, beacon.read(self._store, self._launch))
                 if signs != earlier:
                     changed_at = self._system.monotonic()
                     self._has_shown_life |= earlier is not None
-                elif self._system.monotonic() - changed_at > _SILENCE and not self._ending:
-                    self._ending, changed_at = self._ending_in_silence(debt), self._system.monotonic()
+                elif self._system.monotonic() - max(changed_at, asked_at) > _SILENCE and not self._ending:
+                    self._ending = self._ending_in_silence(debt, self._system.monotonic() - changed_at)
+                    asked_at = self._system.monotonic()
             except StoreError as error:
                 status, changed_at = None, self._system.monotonic()
+                unhindered_at = changed_at
                 self._tell_once(f"Waiting for the store. {error}")
             if status:
                 yield status
@@ -221,9 +254,10 @@ class LiveRun:
 
     def _look(self, debt: Debt | None) -> Status | None:
         """None if this launch has written no status yet."""
-        status, self._state = read_written_status(self._store), self._ledger.read()
+        status, self._state = self._read_status(), self._ledger.read()
         if self._state.launch is None or self._state.launch.id != self._launch:
             self._ending = "stopped" if self._state.stop_of(self._launch) else "launched anew"
+            self._has_shown_life = True
         if status is None or status.launch != self._launch:
             return None
         if debt:
@@ -233,15 +267,28 @@ class LiveRun:
         self._has_shown_life |= not status.live
         return status
 
-    def _ending_in_silence(self, debt: Debt | None) -> str:
+    def _read_status(self) -> Status | None:
+        status = read_written_status(self._store)
+        return status and unless_outlived(self._store, status, self._system)
+
+    def _ending_in_silence(self, debt: Debt | None, seconds: float) -> str:
         """Empty if the run is alive after all. Its hosts may be waiting out a long --deadline."""
         signal = beacon.read(self._store, self._launch)
-        report = self._diagnose()
+        try:
+            report = self._diagnose()
+        except Refused:  # The store is away.
+            return ""
         if report.state == "unknown":
             self._tell_once(f"Waiting for the run. {report.detail}")
         self._look(debt)
         if self._ending or report.live or beacon.read(self._store, self._launch) != signal:
             return self._ending
+        if report.state == "dead" and self._status and not _is_seen_from_here(self._status):
+            patience = max(PATIENCE, START_DEADLINES * self._status.deadline)
+            if seconds < patience:
+                self._tell_once(f"Waiting up to {patience:.0f} s for the run, which may be frozen or lack its store.")
+                return ""
+            return _SILENT
         return report.state if debt and debt.is_accepted else "dead"
 
     def _tell_once(self, note: str) -> None:
@@ -249,3 +296,11 @@ class LiveRun:
         if topic not in self._told:
             self._told.add(topic)
             self._tell(note)
+
+
+def _is_seen_from_here(status: Status) -> bool:
+    """Whether this machine would notice a coordinator that was alive. From any other, a firewall may be in the way."""
+    is_loopback = status.coordinator.startswith("127.")
+    if is_loopback or not status.coordinator:
+        return not is_loopback or status.host == socket.gethostname()
+    return is_on_this_machine(status.coordinator)

@@ -12,7 +12,7 @@ import msgspec
 import psutil
 
 from unbroken.agent.joining import beacon
-from unbroken.checkpoint import forgotten
+from unbroken.checkpoint import forgotten, ledger
 from unbroken.checkpoint.catalog import saved_steps
 from unbroken.checkpoint.records import in_doubt
 from unbroken.checkpoint.records.logs import last_evidence_segments, read_backwards
@@ -20,6 +20,7 @@ from unbroken.checkpoint.records.run import RunState, Status, read_status, read_
 from unbroken.checkpoint.store import Store
 from unbroken.comm.etcd import Etcd, EtcdAway
 from unbroken.comm.secret import given_token
+from unbroken.comm.system import REAL_SYSTEM, System
 from unbroken.coordinator.election import has_claim, is_claimed
 from unbroken.errors import UnbrokenError
 from unbroken.events import Evaluated, Failed, Finished, Forked, LaidOut, Started, Stepped
@@ -27,6 +28,8 @@ from unbroken.observe.history import lineage, open_run
 
 _WAIT_SECONDS = 4.0  # How long to wait for a change. A live coordinator rewrites its status every second.
 _EVIDENCE_WAIT_SECONDS = 6.0  # How much longer to wait for other hosts' workers, which write evidence every 5 s.
+_BEACON_SECONDS = 3.0  # Hosts begin to signal within two seconds of losing their coordinator.
+_NO_COORDINATOR = "Its hosts have no coordinator, and wait until they can elect one. Check etcd."
 _WATCHED_HOSTS = 16
 _CONNECT_SECONDS = 1.0
 
@@ -55,6 +58,7 @@ class StatusReport(msgspec.Struct, frozen=True):
 def status(directory: str) -> StatusReport:
     store, run = open_run(directory)
     latest, dead = _watch(store)
+    latest = unless_outlived(store, latest)
     if dead or not latest.live:
         forgotten.refuse_if_behind(store, directory)
     silence = f" for {timedelta(seconds=round(max(time.time() - latest.time, _WAIT_SECONDS)))}" if latest.time else ""
@@ -96,6 +100,18 @@ def status(directory: str) -> StatusReport:
         leaving=latest.leaving,
         left=left,
     )
+
+
+def unless_outlived(store: Store, latest: Status, system: System = REAL_SYSTEM) -> Status:
+    """A coordinator that leaves while etcd is away records a stop. The hosts that stay are only paused, though."""
+    if latest.state != "stopped" or not latest.addresses or ledger.read(store).stop_of(latest.launch):
+        return latest
+    first, end = beacon.read(store, latest.launch), system.monotonic() + _BEACON_SECONDS
+    while system.monotonic() < end:
+        system.sleep(0.1)
+        if beacon.read(store, latest.launch) != first:
+            return msgspec.structs.replace(latest, state="paused", detail=_NO_COORDINATOR, hosts=())
+    return latest
 
 
 def _was_stopping(store: Store, latest: Status) -> bool:

@@ -126,7 +126,9 @@ def work(
     model.sparse_dims, model.order = profile.sparse_dims, profile.order
     model.held_out = profile.held_out
     store = open_registered(settings.directory, credentials.run)
-    writer = Writer(store, name, lambda writing: inbox.post(partial(protocol.wrote, writing)), deadline)
+    writer = Writer(
+        store, name, lambda writing: inbox.post(partial(protocol.wrote, writing)), deadline, launch=credentials.launch
+    )
     spot_checks = SpotChecks(profile, transport, agent, inbox.post)
     reader = CheckpointReader(store, deadline)
     trainer = Trainer(settings, Replica(model, profile, Numerics()), transport, backend, reader, writer, spot_checks)
@@ -329,6 +331,9 @@ class _NetworkThread:
                     self._transport.probe(message.peers)
                 case m.Agreed():
                     self._protocol.agreed(message)
+                case m.Backfill():
+                    self._protocol.backfill(message)
+                    answered = True
                 case m.EmergencySave():
                     self._emergency.ask(self._protocol, message)
                 case m.TryStore():

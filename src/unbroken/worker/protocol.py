@@ -8,6 +8,7 @@ abandoned when their generation ends.
 from dataclasses import dataclass, field, replace
 
 from unbroken.comm import messages as m
+from unbroken.comm.unrecorded_steps import UnrecordedSteps
 from unbroken.events import Stepped
 from unbroken.numerics import tally
 from unbroken.plan.layout import Layout, Quotas
@@ -163,8 +164,9 @@ class WorkerProtocol:
         self._departed: tuple[str, ...] = ()
         self._absent: dict[str, int] = {}
         self._as_of = m.SequenceNumber(0, 0)
-        self._steps: dict[int, Stepped] = {}
-        self._recorded = self._saved = 0
+        self._steps = UnrecordedSteps()
+        self._piece: m.RecentHistory | None = None
+        self._saved = 0
         self._keep_every = m.KeepEvery()
         self._open_checks: tuple[m.OpenChecks, ...] = ()
         self._blame: tuple[m.BlameRecord, ...] = ()
@@ -187,6 +189,7 @@ class WorkerProtocol:
         if command.seq <= self.seq or not (follows or opens):
             return []
         previous, self.seq, self._quiescing = self.seq, command.seq, isinstance(command, m.Quiesce)
+        self._piece = None
         self.remember(command.history)
         if isinstance(command, m.Quiesce) and command.blame.faults:
             self._blame = (*self._blame[:1], command.blame)
@@ -241,6 +244,11 @@ class WorkerProtocol:
         if message.seq == self._unconfirmed:
             self._unconfirmed = None
 
+    def backfill(self, message: m.Backfill) -> None:
+        """The next report answers it."""
+        self.remember(message.history)
+        self._piece = self._history(self._steps.piece_up_to(message.wanted)) if message.wanted else None
+
     def report_problem(self, problem: m.Problem) -> None:
         """The first problem is kept, unless a later one means that some bits may be wrong."""
         if self._problem is None or problem.kind == "corrupt":
@@ -278,6 +286,8 @@ class WorkerProtocol:
             finding=self.finding,
             peer_silences=peer_silences or {},
             emergency=self.emergency,
+            lacks=self._steps.highest_missing(self._saved),
+            piece=self._piece,
         )
 
     def held(self, state: m.StateHashes) -> HeldState | None:
@@ -289,7 +299,7 @@ class WorkerProtocol:
         witnesses = self._witnesses if self._unconfirmed else {}
         may_be_dropped = isinstance(task, Load | CatchUp) and self._answer is None  # Its witness is forgotten already.
         testimony = m.Testimony(self._peer.id, state, decision, witnesses, self._is_vetted and not may_be_dropped)
-        return HeldState(testimony, self.seq, self._prepared, self._history(), self.layout)
+        return HeldState(testimony, self.seq, self._prepared, self._history(self._steps.all()), self.layout)
 
     def take_decision(self, decision: m.Decision, history: m.RecentHistory) -> list[Task]:
         """For a decision that another worker has left in the store. This worker then needs a quiesce to go on."""
@@ -299,15 +309,15 @@ class WorkerProtocol:
             self.report_problem(m.Problem("broken", "it has taken a decision from the store", self.seq.generation))
         return tasks
 
-    def _history(self) -> m.RecentHistory:
-        return m.RecentHistory(tuple(self._steps.values()), self._recorded, self._saved, self._keep_every)
+    def _history(self, steps: tuple[Stepped, ...]) -> m.RecentHistory:
+        return m.RecentHistory(steps, self._steps.recorded, self._saved, self._keep_every)
 
     def _inventory(self, outcome: Outcome) -> m.Inventory:
         known = m.coordinator_of(self.seq.generation) == self._layout_known_to
         return m.Inventory(
             self._prepared,
             self._decision,
-            self._history(),
+            self._history(self._steps.recent()),
             layout=None if known else self.layout,
             progress=outcome.progress,
             departed=self._departed,
@@ -421,7 +431,6 @@ class WorkerProtocol:
         return is_open and m.machine_of(fault.worker) == m.machine_of(self._peer.id)
 
     def remember(self, history: m.RecentHistory) -> None:
-        self._recorded, self._saved = max(self._recorded, history.recorded), max(self._saved, history.saved)
-        self._keep_every = max(self._keep_every, history.keep_every)
-        steps = self._steps | {event.step: event for event in history.steps}
-        self._steps = {step: event for step, event in steps.items() if step > self._recorded}
+        self._saved, self._keep_every = max(self._saved, history.saved), max(self._keep_every, history.keep_every)
+        self._steps.forget_up_to(history.recorded)
+        self._steps.add(history.steps)

@@ -80,7 +80,8 @@ def find_address(endpoints: str) -> str:
     return _address_of_local_etcd({member.rpartition(":")[2] for member in members}) or found[0]
 
 
-def has_member_on_this_machine(endpoints: str) -> bool:
+def is_on_this_machine(endpoints: str) -> bool:
+    """Whether any of these is, each a HOST:PORT as in --etcd."""
     for endpoint in endpoints.split(","):
         with suppress(OSError), socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe:
             probe.bind((Member(endpoint.strip(), "").address[0], 0))  # Only an address of its own can be bound.

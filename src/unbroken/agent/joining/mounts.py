@@ -10,7 +10,7 @@ from pathlib import Path
 
 import psutil
 
-from unbroken.agent.joining.addresses import has_member_on_this_machine
+from unbroken.agent.joining.addresses import is_on_this_machine
 from unbroken.checkpoint.store import StoreError
 
 _FSTAB, _SYSTEMD_UNITS = Path("/etc/fstab"), Path("/etc/systemd/system")
@@ -37,7 +37,7 @@ def refuse_a_bare_mount_point(directory: str, etcd: str) -> None:
 
     That is how a mount looks that a script has yet to make. Nobody mounts a store in a folder for temporary files.
     """
-    if directory.startswith("s3://") or has_member_on_this_machine(etcd):
+    if directory.startswith("s3://") or is_on_this_machine(etcd):
         return
     path = Path(os.path.realpath(directory))
     if any(path.is_relative_to(os.path.realpath(folder)) for folder in (tempfile.gettempdir(), *_TEMPORARY)):

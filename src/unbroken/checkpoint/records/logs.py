@@ -8,7 +8,7 @@ import math
 import re
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
-from itertools import chain, filterfalse, groupby
+from itertools import accumulate, chain, filterfalse, groupby, takewhile
 from typing import Any
 
 import msgspec
@@ -25,6 +25,7 @@ from unbroken.events import Evaluated, Event, Finished, Restored, Saved, Started
 from unbroken.numerics.digests import Digests, digest
 
 _SEGMENT_BYTES = 128 << 10
+_LARGEST_WRITE = 4 << 20  # The backlog of a long outage goes into several segments.
 _LARGEST_SEGMENT = 1 << 30
 _LIVE_LOGS = 3  # How many of the latest coordinators may still be writing.
 _ABOUT_A_STEP = Stepped, Evaluated, Saved, Restored, Finished
@@ -63,6 +64,10 @@ class Log:
         self._pending: list[bytes] = []
         self._write_failed = False
 
+    @property
+    def has_backlog(self) -> bool:
+        return bool(self._pending) or self._write_failed
+
     def append(self, entry: msgspec.Struct) -> None:
         line = strict_json.encode(entry)
         if isinstance(entry, Stepped | Evaluated) or not isinstance(entry, Event):
@@ -74,9 +79,11 @@ class Log:
         if self._write_failed:
             # A failed write may still land at any time, so that segment must never get other contents.
             self._put(last=True)
-        if self._pending or always:
-            self._written += b"".join(self._pending)
-            self._pending.clear()
+        while self._pending or always:
+            sizes = accumulate(map(len, self._pending[:-1]), initial=0)
+            count, always = sum(1 for _ in takewhile(lambda size: size < _LARGEST_WRITE, sizes)), False
+            self._written += b"".join(self._pending[:count])
+            del self._pending[:count]
             self._put(last=len(self._written) > _SEGMENT_BYTES)
 
     def drop_backlog(self) -> None:

@@ -35,6 +35,8 @@ class Answer(msgspec.Struct, frozen=True, omit_defaults=True):
     """Its signature is wrong."""
     step: int = 0
     """The step that the order owes."""
+    is_unsure: bool = False
+    """Whether the run may have made later steps, on hosts that this coordinator cannot reach."""
     held: int | None = None
     """The step whose whole state the run holds, or 0. None in a recovery, and while it trains on the order's hosts."""
     left: tuple[str, ...] = ()

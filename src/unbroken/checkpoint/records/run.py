@@ -104,6 +104,7 @@ class Status(msgspec.Struct, frozen=True):
     left: tuple[str, ...] = ()  # The workers of `layout` whose hosts have stopped. Only a new layout drops them.
     reached: int = 0  # The highest step that the launch has reported. After a restore, `step` is lower.
     may_reach: int = 0  # The run shows no later step before its next status is written, unless the store is away.
+    deadline: float = 0.0  # The launch's --deadline.
     stop_owes: int | None = None  # Set while `unbroken stop` stands: the step that it must save.
 
     @property

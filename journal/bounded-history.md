@@ -1,0 +1,29 @@
+# No message grows with an outage of the store
+
+**Problem.** Every worker remembers the steps that the store lacks, so that a failover loses none. They all travelled in each inventory, quiesce and layout.
+After 1,300 steps with 1,000 metrics each, [one crash stopped the run](bugs/messages-grow-with-an-outage.md).
+
+**Result.** Those messages carry the newest 32 steps. A report names the highest step that its worker lacks, and `coordinator/backfill.py` sends or fetches the rest in pieces of 256.
+A new coordinator fetches from one worker before it goes on, and gives the old steps to the store's thread, 5,000 in each turn, without showing them to the hosts again. A layout stands once its workers have them all.
+
+**It deleted** the copy of all unrecorded steps that each worker and the coordinator made in every step, and the whole history in each contribution to an emergency checkpoint.
+
+## Options
+
+| way | why not |
+|---|---|
+| Only a few workers keep the steps | The loss of those few leaves a gap, although the state survives. |
+| Fill newcomers in the background, with no wait | After a hand-over a newcomer may be the only holder, and its checkpoint would have a gap. |
+| Drop old steps after some limit | `verify` would fail a sound run. |
+| **Pieces, and two waits** | With 32 steps or fewer, nothing changes. |
+
+## Measurements
+
+| what | result |
+|---|---|
+| The tester's case on real hosts | The next step came after 1.0 s. Before, none came within a minute. |
+| A failover with 100,000 steps, in one process | 391 pieces and 0.8 s of the coordinator's time in all. The longest piece took 0.28 s, and a turn of recording 5 ms. |
+| A worker's cost for each step, with 100,000 behind it | 1 µs |
+| 400 seeds of the simulation, with 1 step for 32 and 2 for 256 | No violation |
+
+Each worker's memory still grows with the outage, by one event a step. A hundred newcomers at once each get the whole backlog from the coordinator, which was not measured.

@@ -1,0 +1,60 @@
+"""The events of the steps that were reported, and are not in the store yet. Coordinators and workers all keep them.
+
+They pile up for as long as the store is away, so no message has them all, and no step looks at them all. Commands and
+inventories carry the newest few. coordinator/backfill.py passes the others on in pieces.
+"""
+
+from collections.abc import Iterable
+
+from unbroken.events import Stepped
+
+RECENT, PIECE = 32, 256
+"""The most steps in a message that every worker gets or sends, and in one between the coordinator and one worker."""
+
+
+class UnrecordedSteps:
+    def __init__(self) -> None:
+        self.recorded = 0
+        """Every step up to this one is in the store's history, and is forgotten."""
+        self.last = 0
+        self._events: dict[int, Stepped] = {}
+        self._whole_after = 0
+        """No step after this one and up to `last` is missing."""
+
+    def get(self, step: int) -> Stepped | None:
+        return self._events.get(step)
+
+    def all(self) -> tuple[Stepped, ...]:
+        return tuple(self._events.values())
+
+    def between(self, after: int, last: int) -> tuple[Stepped, ...]:
+        steps = range(max(after, self.recorded) + 1, min(last, self.last) + 1)
+        if len(steps) > len(self._events):  # A resume begins with a high step, and has recorded none.
+            return tuple(self._events[step] for step in sorted(self._events) if step in steps)
+        return tuple(self._events[step] for step in steps if step in self._events)
+
+    def recent(self) -> tuple[Stepped, ...]:
+        return self.between(self.last - RECENT, self.last)
+
+    def piece_up_to(self, step: int) -> tuple[Stepped, ...]:
+        return self.between(step - PIECE, step)
+
+    def highest_missing(self, saved: int) -> int:
+        """0 if none is. The history has every step that is `saved`."""
+        return self._whole_after if self._whole_after > max(self.recorded, saved) else 0
+
+    def add(self, events: Iterable[Stepped]) -> None:
+        for event in events:
+            if event.step > self.recorded:
+                self._events[event.step] = event
+            if event.step > self.last + 1:
+                self._whole_after = event.step - 1
+            self.last = max(self.last, event.step)
+        while self._whole_after in self._events:
+            self._whole_after -= 1
+
+    def forget_up_to(self, recorded: int) -> None:
+        steps = range(self.recorded + 1, recorded + 1)
+        for step in steps if len(steps) < len(self._events) else [step for step in self._events if step in steps]:
+            self._events.pop(step, None)
+        self.recorded = max(self.recorded, recorded)
