@@ -124,8 +124,25 @@ def test_a_stop_just_after_a_tie_that_the_coordinator_has_seen_saves_the_step_be
     script.declare("miscompute")
     (worker,) = script.run.hosts[1].workers
     worker.trainer.after_update = lambda: worker.trainer.spoil_update(1)
-    script.until(lambda: worker.trainer.replica.state_hashes.step == 5)
+    script.until(script.evicted)
     assert _stop(script)[:1] == [4]
+
+
+@pytest.mark.parametrize("has_a_copy", [True, False])
+@pytest.mark.parametrize("stages", [1, 2])
+def test_a_tie_in_the_last_step_of_a_stop_saves_the_step_before_if_it_has_a_copy(
+    seed: int, stages: int, has_a_copy: bool
+) -> None:
+    script = _training(seed, (1, 1) * stages, stages)
+    script.declare("miscompute")
+    worker, other = script.dp_groups()[0]
+    worker.trainer.after_update = lambda: worker.trainer.spoil_update(1)
+    for one in () if has_a_copy else (worker, other):
+        one.trainer.earlier_state.renew = lambda *_, one=one: one.trainer.earlier_state.drop()
+    script.wait(0.5)
+    saved = _stop(script)
+    assert saved == [4] if has_a_copy else 5 not in saved
+    assert script.evicted() >= {worker.name, other.name}
 
 
 @pytest.mark.parametrize("wrong", [1, 2, 3])

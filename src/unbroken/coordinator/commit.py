@@ -329,7 +329,12 @@ class CommitProtocol:
         self.checkpointing.updated_in(self.membership.now - self.step_started_at)
         agreement = agree(self.config.profile.layer_states(), self.round.state_hashes())
         if not self.referee.accepts_update(agreement, self.state):
-            self.quiesce()
+            # A tie goes back to a checkpoint, so that the history may show the wrong side. A stop has no time for that.
+            is_stopping = self.stop.is_asked and self.stop.ends_training()
+            undoes = agreement.state is None and is_stopping and self.state.step > self.log.saved
+            if undoes:
+                self.recovery.corrupt -= self.round.members
+            self.quiesce(undo=self.state.step + 1 if undoes else 0)
             return
         assert agreement.state and agreement.state.step == self.state.step + 1, "an update advances by one step"
         groups = self.balancer.layout.replica_groups if self.balancer.layout else ()
