@@ -19,6 +19,9 @@ that configuration, added tokens are refused: that is so for Marian, Moshi, CPM-
 
 **Cost.** A stored run keeps its rows and types. One of Gemma 3n or 4 with added tokens has other shapes now, so neither a resume nor a fork takes it. It still exports.
 
+**A wrong judge.** The tester's script holds Gemma 4's fifth loss to 3e-4 of transformers'. But six seeds of transformers' own noise on the new rows give 4.1460 to 4.1508.
+With the exact mean in its rows, transformers has our losses in all five decimals. The test compares with that.
+
 **Still so.** peft's loaders read the base model's settings for `generate`, and so miss a new end token in an export of adapters alone. The manual says so.
 
 **Test.** `tests/integrations/test_as_from_pretrained.py`, and `python -m tests.integrations.all_types` for every type.

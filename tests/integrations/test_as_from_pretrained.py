@@ -12,7 +12,16 @@ pytest.importorskip("transformers")
 from tokenizers import Tokenizer, models
 from transformers import AutoModelForCausalLM, PreTrainedTokenizerFast
 
-from tests.integrations.tiny_models import VOCABULARY, job_of, own_documents_leak, save_model, tiny_config
+from tests.integrations.tiny_models import (
+    VOCABULARY,
+    agree,
+    job_of,
+    own_documents_leak,
+    own_results,
+    results,
+    save_model,
+    tiny_config,
+)
 from tests.support import inprocess
 from unbroken.device.arithmetic import LAST_UNCOMPARED, REVISION
 from unbroken.errors import Refused
@@ -22,8 +31,8 @@ from unbroken.numerics.model import empty_model
 from unbroken.numerics.revision import with_revision
 
 
-def tokenizer_with_new_tokens() -> Any:
-    words = Tokenizer(models.WordLevel({f"w{number}": number for number in range(VOCABULARY + 3)}, "w0"))
+def tokenizer_with_new_tokens(size: int = VOCABULARY + 3) -> Any:
+    words = Tokenizer(models.WordLevel({f"w{number}": number for number in range(size)}, "w0"))
     return PreTrainedTokenizerFast(tokenizer_object=words)
 
 
@@ -47,6 +56,20 @@ def test_every_table_gets_the_unrounded_mean_for_added_tokens(model_type: str, t
     assert_begins_as(CausalLM(tmp_path, tokenizer=tokenizer), own, tolerance=2e-5)  # transformers adds some noise.
     table = CausalLM(tmp_path, tokenizer=tokenizer).layers[0]().tokens.weight
     torch.testing.assert_close(table[-1], table[:VOCABULARY].mean(0), rtol=1e-6, atol=1e-8)
+
+
+@pytest.mark.parametrize("model_type", ["gemma3n_text", "gemma4_text"])
+def test_added_tokens_train_as_in_transformers(model_type: str, tmp_path: Path) -> None:
+    """Without transformers' noise on the new rows, which a few steps of Gemma 4 magnify to 5e-3 of the loss."""
+    known = VOCABULARY - 16
+    own = save_model(model_type, tmp_path, vocab_size=known, vocab_size_per_layer_input=known)
+    own.resize_token_embeddings(VOCABULARY)
+    for weight in (
+        weight.data for name, weight in own.named_parameters() if "embed_tokens" in name or "lm_head" in name
+    ):
+        weight[known:] = weight[:known].mean(0)
+    model = CausalLM(tmp_path, tokenizer=tokenizer_with_new_tokens(VOCABULARY))
+    assert agree(results(job_of(model)), own_results(own))
 
 
 def test_a_stored_run_keeps_its_rounded_rows(tmp_path: Path) -> None:
