@@ -29,6 +29,21 @@ It refused none of their controls, and none of 56 ordinary modules, in float32 o
 **Wrong guesses.** Zeroing all new memory in every build, so that uninitialised weights agree, touches every page that the tape only pretends to allocate. The tape now zeroes the results of `empty` itself.
 And `requires_grad` cannot be compared for plain attributes: `weight_norm` keeps a computed weight in one.
 
+## Cost
+
+The whole preflight on four cores of a busy machine, without and with the comparison, three times each in turn. The two sides ran one after the other. They now run at once, if two workers' memory is there.
+
+| module | without | with | processor time added |
+|---|---|---|---|
+| A tiny GPT | 2.6, 3.3, 3.2 s | 3.4, 3.8, 3.6 s | 0.9 s |
+| A Llama of 35 million weights, 512 tokens | 12.3, 12.9, 12.8 s | 17.1, 20.5, 24.4 s | 12 s |
+
+That is eight passes with gradients. A module above 4 GiB gets four. No step pays anything.
+A Llama of 1,497 MiB was compared in 49 s under a limit of 1,200 MiB, and no process took more than 617 MiB.
+
+At first that failed, with 300 MiB in use. Each build leaves holes in the heap that add up to the model's size, and the limit counts them. Large tensors now get mappings of their own.
+The same change took the peak of finding the cuts from 1,207 MiB to 649. And oneDNN reports a failed allocation as "could not create a primitive", which would have passed for a difference.
+
 ## The tape
 
 An operation waits on the tape only if `cutting/deferrable.py` lists it, and its operands are plain. Any other runs at once, on the very tensors, so a write that its schema hides is made.

@@ -3,7 +3,7 @@
 import dataclasses
 import gc
 import itertools
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import pytest
@@ -31,8 +31,8 @@ def compared(job: Job, free_bytes: int = PLENTY, after_cutting: Callable[[], obj
     outline = find_outline(empty_model(job))
     after_cutting()
 
-    def run(side: type[Side], attempt: Attempt) -> list[Outcome]:
-        return list(side(empty_model(job), outline, attempt).outcomes())
+    def run(sides: Sequence[tuple[type[Side], Attempt]]) -> list[list[Outcome]]:
+        return [list(side(empty_model(job), outline, attempt).outcomes()) for side, attempt in sides]
 
     return compare(run, cases_of(empty_model(job), outline.weight_bytes), outline.weight_bytes, free_bytes)
 

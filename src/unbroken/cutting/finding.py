@@ -122,7 +122,8 @@ def with_layers(job: Job, outline: Outline | None) -> Job:
 @at_step(1)
 def find_outline(model: Model) -> Outline:
     """Takes an empty model, whose job has no layers yet."""
-    with torch.compiler.set_stance("force_eager"):  # The builder may have compiled the blocks.
+    # The builder may have compiled the blocks. And in the heap, the holes that blocks leave would add up to the model.
+    with torch.compiler.set_stance("force_eager"), model.device.lasting_memory():
         return _find_outline(model)
 
 

@@ -21,8 +21,8 @@ _WEIGHTS_DIVISOR, _ACTIVATIONS_DIVISOR = 2, 8
 _LARGE_BYTES = 4 << 30
 """A pass of a larger module may take minutes, so it gets only the first and the last step."""
 
-Run = Callable[[type[Side], Attempt], list[Outcome]]
-"""Gives a side's outcomes from a fresh process. They end early after a hang or a crash."""
+Run = Callable[[Sequence[tuple[type[Side], Attempt]]], list[list[Outcome]]]
+"""Gives each side's outcomes from a fresh process. They end early after a hang or a crash."""
 
 
 def cases_of(model: Model, weight_bytes: int) -> list[Case]:
@@ -40,23 +40,23 @@ def compare(run: Run, cases: Sequence[Case], weight_bytes: int, free_bytes: int)
     """Returns a warning for all that could not be compared."""
     attempt = Attempt(cases, free_bytes // _ACTIVATIONS_DIVISOR, weight_bytes <= free_bytes // _WEIGHTS_DIVISOR)
     while True:
-        whole = run(Whole, attempt)
-        if not _lacks_memory(whole) and attempt.has_noise and not all(map(_is_sound, whole)):
+        whole, chain = run([(Whole, attempt), (Chain, attempt)])
+        if not _lacks_memory([*whole, *chain]) and attempt.has_noise and not all(map(_is_sound, whole)):
             # The noise may have taken a weight out of the range that the module allows.
-            without_noise = run(Whole, replace(attempt, has_noise=False))
+            plain = replace(attempt, has_noise=False)
+            (without_noise,) = run([(Whole, plain)])
             if sum(map(_is_sound, without_noise)) > sum(map(_is_sound, whole)):
-                attempt, whole = replace(attempt, has_noise=False), without_noise
-        if whole[0].error and not _lacks_memory(whole):
-            return [warning("the layers", whole[0].error)]
-        chain = whole if _lacks_memory(whole) else run(Chain, attempt)
-        if not _lacks_memory(chain):
+                attempt, whole, (chain,) = plain, without_noise, run([(Chain, plain)])
+        if not _lacks_memory([*whole, *chain]):
+            if whole[0].error:
+                return [warning("the layers", whole[0].error)]
             return [*_omissions(attempt), *_Verdict(run, attempt).warnings(whole, chain)]
         if attempt.has_own_weights:
             attempt = replace(attempt, has_own_weights=False, room=attempt.room // 2)
         elif attempt.has_gradients:
             attempt = replace(attempt, has_gradients=False)
         else:
-            return [warning("the layers", next(one.error for one in chain if one.lacks_memory))]
+            return [warning("the layers", next(one.error for one in (*whole, *chain) if one.lacks_memory))]
 
 
 def warning(what: str, reason: str) -> str:
@@ -131,7 +131,7 @@ class _Verdict:
 
     def _rounding(self, number: int, path: str, right: Sketch) -> float:
         if not self.repeats:
-            self.repeats = [self.run(Whole, replace(self.attempt, scale=scale)) for scale in _SCALES]
+            self.repeats = self.run([(Whole, replace(self.attempt, scale=scale)) for scale in _SCALES])
         sound = [
             outcomes[number] for outcomes in self.repeats if number < len(outcomes) and _is_sound(outcomes[number])
         ]

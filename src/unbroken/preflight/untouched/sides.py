@@ -3,12 +3,14 @@
 Each runs in a process of its own, which it leaves unfit for anything else.
 """
 
+import resource
 from collections.abc import Iterator, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 import msgspec
+import psutil
 import torch
 from torch import Tensor, nn
 
@@ -32,7 +34,9 @@ from unbroken.preflight.untouched.weights import SharedWeights, add_noise
 from unbroken.step_number import at_step
 from unbroken.torch_private import memory_id
 
-_ALLOCATION_FAILED = ("can't allocate memory", "std::bad_alloc", "out of memory")  # PyTorch raises RuntimeError.
+_ALLOCATION_FAILED = ("can't allocate memory", "std::bad_alloc", "out of memory", "could not create a primitive")
+"""PyTorch raises these as RuntimeError."""
+_NEARLY_FULL_BYTES = 64 << 20
 
 
 class Case(NamedTuple):
@@ -91,7 +95,8 @@ class Side:
         self._memories: set[int] = set()
 
     def outcomes(self) -> Iterator[Outcome]:
-        with _as_on_both_sides():
+        # In the heap, each block's temporaries would leave holes between the small things that stay.
+        with _as_on_both_sides(), self._model.device.lasting_memory():
             try:
                 self._build()
             except Exception as error:
@@ -104,6 +109,8 @@ class Side:
                 except Exception as error:
                     outcome = _failure(error)
                 yield outcome
+                if outcome.lacks_memory:
+                    return
 
     def _build(self) -> None:
         raise NotImplementedError
@@ -251,11 +258,17 @@ def _as_on_both_sides() -> Iterator[None]:
 
 
 def _failure(error: Exception) -> Outcome:
-    if isinstance(error, MemoryError) or any(text in str(error) for text in _ALLOCATION_FAILED):
+    if isinstance(error, MemoryError) or _is_nearly_full() or any(text in str(error) for text in _ALLOCATION_FAILED):
         return Outcome(error="Even one pass of it needs more than --memory.", lacks_memory=True)
     if not isinstance(error, UnbrokenError):
         raise error
     return Outcome(error=str(error))
+
+
+def _is_nearly_full() -> bool:
+    """A library may report a failed allocation as any error, which must not pass for a difference."""
+    limit = resource.getrlimit(resource.RLIMIT_DATA)[0]
+    return limit != resource.RLIM_INFINITY and psutil.Process().memory_info().data > limit - _NEARLY_FULL_BYTES
 
 
 def _not_saved(_: None) -> Tensor:

@@ -161,8 +161,7 @@ def _preflight(
     if not (layers := recalled and confirmed(job, limits, pool, recalled)):
         if recalled and outline:  # It was another host's.
             job = model.job = with_layers(as_loaded, outline := _outline_of(as_loaded, limits))
-        has_spare_core = pool.has_room_for_two(0) and not default_device().runs_ahead
-        with comparing(as_loaded, outline, limits, has_spare_core) as compared:
+        with comparing(as_loaded, outline, limits, pool) as compared:
             layers = check_layers(job, limits, saved_step, pool, passed.newly_offered if passed else lambda: None)
             # The other checks come first, since their refusals name a cause. Another host's verdict covers this one.
             with naming_the_fork(job):

@@ -1,12 +1,13 @@
 """Runs the two sides of preflight/untouched/ in fresh processes, each within a worker's memory."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager
 from dataclasses import dataclass, replace
 from functools import partial
 
 import psutil
 
+from unbroken.agent.checking.preflight_runner.side_by_side import SideBySide
 from unbroken.agent.checking.preflight_runner.subprocesses import (
     RESERVED_BYTES,
     Limits,
@@ -14,6 +15,7 @@ from unbroken.agent.checking.preflight_runner.subprocesses import (
     supervisor,
 )
 from unbroken.cutting.outline import Outline
+from unbroken.device.interface import default_device
 from unbroken.errors import JobFailed
 from unbroken.job import Job
 from unbroken.numerics.model import Model, empty_model
@@ -26,17 +28,21 @@ _SMALL_DIVISOR = 16
 
 @contextmanager
 def comparing(
-    job: Job, outline: Outline | None, limits: Limits, has_spare_core: bool
+    job: Job, outline: Outline | None, limits: Limits, others: SideBySide
 ) -> Iterator[Callable[[], list[str]]]:
     """Gives a function that waits for the comparison's warnings, or raises its refusal.
 
-    That of a small module runs beside the other checks. A larger one needs their memory, so it begins when asked for.
+    That of a small module runs beside the `others`. A larger one needs their memory, so it begins when asked for.
     """
     if outline is None:
         yield list
         return
-    process = supervisor("the whole module", _Check(job, outline, limits).run, list[str])
-    if not (has_spare_core and outline.weight_bytes <= limits.memory // _SMALL_DIVISOR):
+    has_cores = others.has_room_for_two(0) and not default_device().runs_ahead
+    is_small = outline.weight_bytes <= limits.memory // _SMALL_DIVISOR
+    has_two_workers = others.has_room_for_two(limits.memory // 2)  # The other checks get half of the workers' memory.
+    processes = 2 if has_cores and (is_small or has_two_workers) else 1
+    process = supervisor("the whole module", _Check(job, outline, limits, processes).run, list[str])
+    if not (has_cores and is_small):
         yield lambda: [one for warnings in process.items() for one in warnings]
         return
     process.start()
@@ -51,6 +57,8 @@ class _Check:
     job: Job
     outline: Outline
     limits: Limits
+    processes: int
+    """How many sides may run at once."""
 
     def run(self) -> list[str]:
         cases, warnings = list[Case](), list[str]()
@@ -59,7 +67,7 @@ class _Check:
                 warnings.append(warning(f"the pass {case}", error))
             else:
                 cases.append(case)
-        return warnings + compare(self._run_side, cases, self.outline.weight_bytes, self._free_bytes())
+        return warnings + compare(self._run_sides, cases, self.outline.weight_bytes, self._free_bytes())
 
     def _model(self) -> Model:
         model = empty_model(self.job)
@@ -81,24 +89,27 @@ class _Check:
             return str(error)
         return ""
 
-    def _run_side(self, side: type[Side], attempt: Attempt) -> list[Outcome]:
-        timeout = _PASSES * len(self.outline.layers) * self.limits.call_timeout
-        produce = partial(self._outcomes, side, attempt, self._free_bytes())
-        process = replace(self.limits, call_timeout=timeout).subprocess(lambda _: "its process", produce, Outcome)
-        outcomes: list[Outcome] = []
-        try:
-            with closing(process.items()) as items:
-                for outcome in items:
-                    outcomes.append(outcome)
-                    if outcome.lacks_memory:
-                        break
-        except JobFailed as error:
-            if len(outcomes) <= 1:  # Before the first pass has ended, the likely cause is an allocation that failed.
-                outcomes.append(Outcome(error=str(error), lacks_memory=True))
-        return outcomes
+    def _run_sides(self, sides: Sequence[tuple[type[Side], Attempt]]) -> list[list[Outcome]]:
+        layers = len(self.outline.layers)
+        limits = replace(self.limits, call_timeout=_PASSES * layers * self.limits.call_timeout)
+        with closing(pool := SideBySide(self.processes, 0, layers)):
+            work = (partial(self._outcomes, side, attempt, self._free_bytes()) for side, attempt in sides)
+            pieces = [pool.add(limits.subprocess(lambda _: "the comparison", one, Outcome)) for one in work]
+            return [_collected(pool.results(piece)) for piece in pieces]
 
     def _outcomes(self, side: type[Side], attempt: Attempt, free_bytes: int) -> Iterator[Outcome]:
         model = self._model()
         if not model.device.runs_ahead:
             limit_growth(free_bytes + RESERVED_BYTES)
         return side(model, self.outline, attempt).outcomes()
+
+
+def _collected(results: Iterator[Outcome]) -> list[Outcome]:
+    outcomes: list[Outcome] = []
+    try:
+        for outcome in results:
+            outcomes.append(outcome)
+    except JobFailed as error:
+        if len(outcomes) <= 1:  # Before the first pass has ended, the likely cause is an allocation that failed.
+            outcomes.append(Outcome(error=str(error), lacks_memory=True))
+    return outcomes
