@@ -1,5 +1,7 @@
 # What cannot be pinned or compared is refused
 
+[Every example is pinned now](example-pins.md), which has ended the count of bytes below.
+
 Examples from a server were pinned by a second load. That missed an image object, a URL that `collate` fetches, an example that asks for the step, a random choice among captions, and all but a million examples.
 A deeper hash mends only the first. And five warnings said that a start had gone on although it could not compare something.
 

@@ -169,6 +169,7 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 
 | bug | status |
 |---|---|
+| [Edited data trained on for epochs if no detector had seen its file](edit-that-no-detector-sees.md) | fixed |
 | [A `model` began with other values or modes than its builder gave it](builder-s-values-and-modes-are-lost.md) | fixed |
 | [`CausalLM` began with other weights than `from_pretrained`](causal-lm-begins-unlike-from-pretrained.md) | fixed |
 | [Packed documents saw each other in many types of model](packed-documents-see-each-other.md) | fixed |
@@ -578,6 +579,7 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 
 | bug | status |
 |---|---|
+| [Unchanged data was refused at another path, if an array held its paths or Arrow its fingerprint](moved-data-in-an-array-is-refused.md) | fixed |
 | [Each checkpoint waited for one delete after another](checkpoints-wait-for-deletes-in-a-row.md) | fixed |
 | [A simulation's test failed only after another test](tests-find-what-others-left.md) | fixed |
 | [On busy hosts, a dead worker's last sighting moved forward, and its eviction was late](sightings-grow-younger.md) | fixed |

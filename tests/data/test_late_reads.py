@@ -107,7 +107,7 @@ def test_a_spot_check_that_is_first_to_get_an_edited_example_blames_no_worker(
     assert "the copy of example" in run_with_an_edit(tmp_path, wait, 2, "--workers", 1, **served).errors
 
 
-def test_token_shards_on_s3_need_no_second_load(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+def test_token_shards_on_s3_are_not_taken_for_unpinned_reads(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     with S3Server(tmp_path / "s3") as s3:
         s3.use(monkeypatch)
         open_store(location := s3.location("tokens")).put("0.bin", bytes(4096))
@@ -115,4 +115,4 @@ def test_token_shards_on_s3_need_no_second_load(tmp_path: Path, monkeypatch: pyt
         shards = TokenShards(f"{location}/*.bin", 8, "uint16")
         with reads.loading():
             shards[0]
-        assert not reads.any_beside((), ())
+        assert not reads.any_beside(())

@@ -91,7 +91,8 @@ def test_steps_go_on_without_the_store_and_their_pins_reach_it_before_a_checkpoi
         away.rename(directory)
         run.wait_for("saved")
         store = open_store(str(directory))
-        assert pins.read_pins(store, *pins.read_baseline(store)).keys() == {f"{data}/{n}.bin//0" for n in range(4)}
+        blocks, examples = {f"{data}/{n}.bin//0" for n in range(4)}, {f"example {n}" for n in range(160)}
+        assert pins.read_pins(store, *pins.read_baseline(store)).keys() == blocks | examples
         run.wait()
 
 

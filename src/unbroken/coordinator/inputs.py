@@ -10,7 +10,15 @@ from typing import Any, Literal, NamedTuple
 
 from unbroken.comm.messages import Disputed, Vote, host_of, slot_of
 from unbroken.comm.parties import count_parties, party_among
-from unbroken.data.pins import add_pins, changed_keys, describe_change, describe_key, is_written, new_pins
+from unbroken.data.pins import (
+    add_pins,
+    changed_keys,
+    describe_change,
+    describe_key,
+    is_of_an_example,
+    is_written,
+    new_pins,
+)
 from unbroken.events import Pins
 from unbroken.numerics.data_order import DataOrder
 from unbroken.numerics.step_result import data_hash
@@ -104,15 +112,20 @@ class Disputes:
 
 
 def file_difference(step: int, votes: Mapping[str, Vote], pinned: Pins) -> Difference | None:
-    """A file that differs from its pin, or between two workers that are the first to use it."""
+    """A file or an example that differs from its pin, or a file that differs between the first workers to use it.
+
+    If an example without a pin differs, its batch shows that.
+    """
     reports = {worker: vote.data for worker, vote in votes.items() if vote.data.pins}
     first: Pins = {}
     for used in reports.values():
-        add_pins(first, used.pins)
+        add_pins(first, {key: pin for key, pin in used.pins.items() if not is_of_an_example(key)})
     keys = {key for used in reports.values() for known in (pinned, first) for key in changed_keys(known, used.pins)}
     keys |= {used.changed for used in reports.values() if used.changed}
-    if not (key := min((key for key in keys if not is_written(key, pinned, first)), default="")):
+    keys = {key for key in keys if not is_written(key, pinned, first)}
+    if not keys:
         return None
+    key = min(keys, key=lambda key: (is_of_an_example(key), key))  # A file's name tells the user more.
     found = {worker: used.pins[key].contents for worker, used in reports.items() if key in used.pins}
     values = [(worker, repr(contents)) for worker, contents in found.items()]
     wrong = [worker for worker in found if changed_keys(pinned, {key: reports[worker].pins[key]})]

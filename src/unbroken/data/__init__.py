@@ -9,6 +9,7 @@ Start at watch.py.
 pins       what a pin is, and how a step's pins compare with the run's
 watch      `DataWatch`, which gives the pins of all that a process has loaded since its last vote
 lone_watch the same for `unbroken reference`, which compares its pins itself
+example_pins pins each example that the data set returns, by its `example_hashes`
 finder     which files the loads have used. It builds on `mappings` (the touched pages), `unseen_reads` and
            `accesses` (reads in C), `writes` (caches) and `data_paths` (which files can be data at all)
 hashing    hashes those files, or only the used blocks of a mapped one, unless they are known not to have changed
@@ -16,8 +17,7 @@ names      gives a file the same name on every host, wherever its copy lies
 memory     hashes the data that `job()` has read into memory or generated
 job_reads  hashes the files that `job()` has read
 pass_files finds the files that the layers and the loss read
-unpinned   tells whether loads read anything else, and `modules` whether their code has changed.
-           `example_pins` then hashes each example
+unpinned   refuses data from a server, and `modules` tells whether the code of the loads has changed
 audit      Python's events about files, for all of these
 
 checkpoint/records/pins.py stores the pins. journal/pinned-data.md has the reasons for this design.

@@ -1,46 +1,183 @@
-"""Hashes single examples, for a data set that reads from a server or a cache, where no file can be pinned.
+"""Pins what the data set returns, whatever has read it. So an edit shows even if no file does.
 
-An example's random draws differ in each epoch. So it is loaded once more, always with the same seed.
+An example's pin is its hash when it is loaded as in step 1, with one fixed seed. A step's own load gives just that,
+unless it has drawn a random number or asked for the step. Only then is the example loaded a second time.
 """
 
-from collections.abc import Iterator
-from contextlib import suppress
+import ctypes
+import random
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from contextlib import AbstractContextManager, nullcontext, suppress
+from itertools import islice
+from typing import Any
 
+import numpy
+import torch
+
+from unbroken.data.example_hashes import ExampleHash, hash_of_objects
 from unbroken.data.mixture import Mixture
-from unbroken.data.pins import example_key
+from unbroken.data.pins import MOST_REMEMBERED, ExampleKind, example_key, is_of_an_example
 from unbroken.errors import JobFailed, Refused
+from unbroken.events import Pin, Pins
 from unbroken.numerics import new_memory
-from unbroken.numerics.batch_hashes import batch_hash, example_digest, first_format_hash
 from unbroken.numerics.data_order import DataOrder
 from unbroken.numerics.digests import keyed
 from unbroken.numerics.model import Model
 from unbroken.numerics.names import DATA_SET
 from unbroken.numerics.reading import Reading
-from unbroken.step_number import at_step, times_asked
+from unbroken.step_number import at_step
 
 _MOST_EXAMPLES = 1_000_000
 """Of a larger data set, a fixed sample of about this size is pinned. That takes 250 MB in the coordinator."""
+_OBJECTS = ", by its objects,"
+"""Ends the key of an example's second pin, which has the contents of its objects."""
+_PIN_SEED = "pin"
+_SURVEYED, _SURVEY_SECONDS = 16, 0.1
 
 
-def example_hashes(model: Model, order: DataOrder, step: int, micro_batch: int) -> Iterator[tuple[str, int]]:
-    """Each with the key of its pin. An example that raises has none, nor has one that asks for `current_step()`."""
-    dataset = model.job.dataset
-    reading, is_mixture = Reading(dataset, order.sources), isinstance(dataset, Mixture)
-    size = len(dataset) if is_mixture else order.size
-    indices = {}
-    for index in map(order.example, order.positions(step, micro_batch)):
-        source, within = dataset.origin_of(index, order.sources) if is_mixture else (None, index)
-        if keyed(within) % size < _MOST_EXAMPLES:
-            indices[example_key(within, source)] = index
-    if not indices:
+class ExamplePins:
+    """One process's, for the examples that it loads."""
+
+    def __init__(self, model: Model, kind: ExampleKind, of_run: Pins, name_file: Callable[[str], None]) -> None:
+        """`name_file` is called with each path in an example, since `collate` may read that file in C."""
+        self._model, self._kind, self._name_file = model, kind, name_file
+        self._of_run = {key: pin for key, pin in of_run.items() if is_of_an_example(key)}
+        self._loaded: Pins = {}
+        self._due: dict[str, tuple[DataOrder, int, bool]] = {}
+        """For a second load: the order, the index, and whether the example asks for the step."""
+        self._unconfirmed: Pins = {}
+        """All three are of the current step, and the first two only of the loads since its last `report`."""
+
+    def note(self, order: DataOrder, position: int, index: int, example: object, asks_for_step: bool) -> None:
+        """For `Model.on_example`."""
+        key = _key_of(self._model, order, index)
+        if not (key or self._model.job.collate):
+            return
+        hashed = ExampleHash(example)
+        for path in hashed.paths if self._model.job.collate else ():
+            self._name_file(path)
+        if not key:
+            return
+        pin = Pin(hashed.contents, 0)
+        # To hash an object may change it, as it makes an image decode itself. So `collate` gets one that was not.
+        needs_second_load = hashed.has_objects and self._kind.has_steady_objects
+        if not needs_second_load and pin != self._of_run.get(key):
+            may_vary = asks_for_step or self._kind.varies_unseen
+            needs_second_load = may_vary or _has_drawn(self._model, "example", position)
+        if needs_second_load:
+            self._due[key] = order, index, asks_for_step
+        else:
+            self._loaded[key] = pin
+
+    def report(self, disputed: Collection[str]) -> Pins:
+        """Those that the run may lack, or may have with other contents."""
+        if any(key in self._unconfirmed for key in disputed):  # It may have been one bad read, and the step began anew.
+            self._unconfirmed = {}
+        with new_memory.filled_with(0) if self._due else nullcontext():
+            for key, (order, index, asks_for_step) in self._due.items():  # Only now does a read see each edit before.
+                self._loaded.update(_pins_of(self._model, order, index, key, self._kind, asks_for_step))
+        self._unconfirmed |= self._loaded
+        self._loaded, self._due = {}, {}
+        return {key: pin for key, pin in self._unconfirmed.items() if pin != self._of_run.get(key)}
+
+    def first_change(self) -> str:
+        return min((key for key, pin in self._unconfirmed.items() if self._of_run.get(key, pin) != pin), default="")
+
+    def for_samples(self) -> Pins:
+        return {key: self._of_run.get(key, pin) for key, pin in self._unconfirmed.items()}
+
+    def confirm(self, new: Mapping[str, Pin]) -> None:
+        self._unconfirmed = {}
+        examples = (key for key in new if is_of_an_example(key))
+        for key in islice(examples, max(MOST_REMEMBERED - len(self._of_run), 0)):
+            self._of_run.setdefault(key, new[key])
+
+
+def has_other_examples(model: Model, step: int, micro_batch: int, pins: Pins) -> bool:
+    """Whether the data set now gives an example of the micro-batch with other contents than these."""
+    order = model.order
+    with new_memory.filled_with(0):
+        for index in map(order.example, order.positions(step, micro_batch)):
+            if (key := _key_of(model, order, index)) in pins:
+                found = _pins_of(model, order, index, key, ExampleKind(has_steady_objects=key + _OBJECTS in pins))
+                if any(pins[name] != pin for name, pin in found):
+                    return True
+    return False
+
+
+def survey_examples(
+    model: Model, now: Callable[[], float], elsewhere: Callable[[Callable[[], list[int]]], Iterable[int]]
+) -> ExampleKind:
+    """Loads a few examples twice. `elsewhere` calls a function in another process, if there may be several."""
+    order, end = model.order.unforked(), now() + _SURVEY_SECONDS
+    varies_unseen, objects = False, dict[int, int]()
+    for index in dict.fromkeys(keyed(number) % len(model.job.dataset) for number in range(_SURVEYED)):
+        with suppress(JobFailed, Refused):  # The step that uses the example reports that.
+            with new_memory.filled_with(0x55):
+                first = ExampleHash(example := _load(model, order, index, _PIN_SEED))
+            if not _has_drawn(model, _PIN_SEED):
+                with new_memory.filled_with(0xAA):
+                    varies_unseen |= ExampleHash(_load(model, order, index, "another")).contents != first.contents
+            if first.has_objects:
+                objects[index] = hash_of_objects(example)
+        if now() > end:
+            break
+
+    def hash_objects_again() -> list[int]:
+        with suppress(JobFailed, Refused):
+            return [hash_of_objects(_load(model, order, index, _PIN_SEED)) for index in objects]
+        return []
+
+    is_steady = not objects or (all(objects.values()) and list(elsewhere(hash_objects_again)) == [*objects.values()])
+    return ExampleKind(varies_unseen, is_steady)
+
+
+def _key_of(model: Model, order: DataOrder, index: int) -> str:
+    """Empty for an example that is not in the sample."""
+    dataset, source, size = model.job.dataset, None, order.size
+    if isinstance(dataset, Mixture):
+        source, index = dataset.origin_of(index, order.sources)
+        size = len(dataset)
+    return example_key(index, source) if size <= _MOST_EXAMPLES or keyed(index) % size < _MOST_EXAMPLES else ""
+
+
+def _pins_of(
+    model: Model, order: DataOrder, index: int, key: str, kind: ExampleKind, asks_for_step: bool = True
+) -> Iterator[tuple[str, Pin]]:
+    """None for an example that raises in step 1, or with this seed. What only step 1 reads may be gone by now."""
+    try:
+        example = _load(model, order, index, _PIN_SEED, nullcontext if asks_for_step else model.loading)
+    except (JobFailed, Refused):
         return
-    with at_step(step), model.loading(), new_memory.filled_with(0):
-        for key, index in indices.items():
-            with suppress(JobFailed, Refused):
-                asked = times_asked()
-                with model.calls(DATA_SET, "", "pin"):
-                    example = reading.example(index)
-                if times_asked() == asked:
-                    yield key, keyed(example_digest(example))
-                    if (whole := batch_hash(example)) != first_format_hash(example):
-                        yield f"{key}, with its objects,", whole  # Runs have stored the first, which leaves those out.
+    hashed = ExampleHash(example)
+    yield key, Pin(hashed.contents, 0)
+    if hashed.has_objects and kind.has_steady_objects:
+        yield key + _OBJECTS, Pin(hash_of_objects(example), 0)
+
+
+def _load(
+    model: Model,
+    order: DataOrder,
+    index: int,
+    seed: str,
+    loading: Callable[[], AbstractContextManager[None]] | None = None,
+) -> object:
+    with at_step(1), (loading or model.loading)(), model.calls(DATA_SET, "", seed):
+        return Reading(model.job.dataset, order.sources).example(index)
+
+
+def _has_drawn(model: Model, *key: int | str) -> bool:
+    """Whether the call with this `key`, which has just ended, has used one of the global generators."""
+    after = _generator_states()
+    model.calls.reseed(*key)
+    return after != _generator_states()
+
+
+def _generator_states() -> tuple[Any, ...]:
+    of_numpy: Any = numpy.random.get_bit_generator()  # type: ignore[attr-defined]
+    if type(of_numpy) is numpy.random.MT19937:  # Its `state` takes twenty times as long.
+        of_numpy = ctypes.string_at(of_numpy.ctypes.state_address, 625 * 4)
+    else:
+        of_numpy = repr(of_numpy.state)
+    of_python = random.getrandbits(64)  # Its state takes five times as long, and each call is seeded anew.
+    return of_python, of_numpy, torch.default_generator.get_state().numpy().tobytes()

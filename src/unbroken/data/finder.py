@@ -1,8 +1,9 @@
-"""Finds the files that a job's loads use. There are four ways to read a file, and each shows differently:
+"""Finds the files that a job's loads use. Each way to read a file shows differently:
 
 opened     Python's audit hook reports each `open` during a load. The whole file counts as used.
 mapped     The page table shows which pages were touched, so only their blocks count.
 standing   The file stays open between loads, or `data_files` names it. Nothing shows which part is read.
+named      An example has its path, for `collate` to read it. The whole file counts as used.
 unseen     A library opens it in C: see unseen_reads.py.
 """
 
@@ -70,11 +71,12 @@ class FileFinder:
         self._loader: int | None = None
         """The thread that is loading a batch, if one is."""
         self._opened: dict[str, None] = {}
+        self._named: dict[str, None] = {}
         self._listed: set[str] = set()
         self._links: dict[str, str] = {}
         self._mapped_by_python = Counter[str]()
         self._callers: list[FrameType] = []
-        """Of `mmap`. All five are of the current load."""
+        """Of `mmap`. All six are of the current load."""
         self._always_listed: set[str] | None = None
         self._polled: set[str] = set()
         self._kept_alive: list[mmap.mmap] = []
@@ -120,8 +122,16 @@ class FileFinder:
                 self._look_for_held_files()
             if self._mappings and time.monotonic() >= self._scan_due:
                 self._note_touched()
+            if self._named:
+                seen = {*self._used.parts, *(path for one in self._mappings.values() for path in (one.path, one.name))}
+                self._used.whole |= {path: None for path in self._named if path not in seen}
             self._used.whole |= self._opened
-            self._opened, self._links, self._mapped_by_python, self._callers = {}, {}, Counter(), []
+            self._opened, self._named, self._links, self._mapped_by_python, self._callers = {}, {}, {}, Counter(), []
+
+    def note_named(self, path: str) -> None:
+        """For a text within an example that may be a file's path."""
+        if os.path.isfile(path := os.path.abspath(path)) and self._paths.may_be_data(path):
+            self._named[path] = None
 
     def has_asked_a_server(self) -> bool:
         return bool(self._is_served[0])

@@ -4,11 +4,13 @@ import time
 
 from msgspec.structs import replace
 
+from unbroken.data.example_pins import survey_examples
 from unbroken.data.memory import DataInMemory
 from unbroken.data.pins import describe_change
 from unbroken.data.watch import DataWatch
 from unbroken.errors import Refused
 from unbroken.job import Job
+from unbroken.numerics.model import Model
 
 
 class LoneWatch(DataWatch):
@@ -19,6 +21,11 @@ class LoneWatch(DataWatch):
         self.plan = replace(self.plan, writable=frozenset(DataInMemory(job).writable), began=time.time())
         super().begin(job)
         self.confirm(self.as_time_allows(self.pins_of(self.all_known())))
+
+    def follow(self, model: Model) -> None:
+        model.loading = self.loading
+        self.plan = replace(self.plan, examples=survey_examples(model, time.monotonic, lambda load: load()))
+        super().follow(model)
 
     def check(self, when: str) -> None:
         """Call it before a result is reported."""

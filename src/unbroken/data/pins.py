@@ -1,4 +1,4 @@
-"""A pin is the hash of a data file, or of one block of it. The first step that uses the file sets it for the run."""
+"""A pin is the hash of a data file, of one block of it, or of an example. The first step that uses that sets it."""
 
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
@@ -29,6 +29,15 @@ class PinsItself:
         self.pin = pin
 
 
+class ExampleKind(msgspec.Struct, frozen=True):
+    """What `survey_examples` has found."""
+
+    varies_unseen: bool = False
+    """Whether an example may differ from load to load without a draw: it takes the seed itself, or has padding."""
+    has_steady_objects: bool = True
+    """False if the objects within examples hold what `collate` must drop, such as a time or the whole data set."""
+
+
 class DataPlan(msgspec.Struct, frozen=True):
     """What a host's check of its data passes on to its workers."""
 
@@ -52,8 +61,7 @@ class DataPlan(msgspec.Struct, frozen=True):
     has_files: bool = False
     loads_into_zeros: bool = False
     """Whether batches have uninitialised padding."""
-    pins_examples: bool = False
-    """Whether the loads read something that no file's pin covers. See example_pins.py."""
+    examples: ExampleKind = ExampleKind()
     began: float = 0.0
     """The Unix time at which the host began to check its data."""
 
@@ -117,10 +125,12 @@ def new_pins(pinned: Mapping[str, Pin], by_worker: Iterable[Pins]) -> Pins:
     found: dict[str, set[Pin]] = defaultdict(set)
     for used in by_worker:
         for key, pin in used.items():
-            if not is_written(key, pinned):
+            if is_of_an_example(key) or not is_written(key, pinned):
                 found[key].add(pin)
     news = {}
     for key, pins in found.items():
+        if is_of_an_example(key) and len(pins) > 1:  # The batches agree, so `collate` drops what differs.
+            continue
         pin = WRITTEN if WRITTEN in pins else max(pins)
         if key not in pinned or pin == WRITTEN or (len(pins) == 1 and pin.stamp not in (0, pinned[key].stamp)):
             news[key] = pin

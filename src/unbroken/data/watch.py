@@ -1,4 +1,4 @@
-"""Watches a process's loads, and gives the pins of the files that they have used. Each vote carries those pins."""
+"""Watches a process's loads, and gives the pins of their files and examples. Each vote carries those pins."""
 
 import os
 import time
@@ -8,6 +8,7 @@ from itertools import islice
 
 from unbroken.data import hashing, mappings
 from unbroken.data.data_paths import DataPaths
+from unbroken.data.example_pins import ExamplePins
 from unbroken.data.finder import FileFinder, Used
 from unbroken.data.names import FileNames, printable, translation
 from unbroken.data.pass_files import PassFiles, may_be_a_signal
@@ -30,6 +31,7 @@ from unbroken.data.unpinned import SERVER, Unpinnable
 from unbroken.events import Pin, Pins
 from unbroken.job import EXAMPLES, Job
 from unbroken.numerics.digests import keyed
+from unbroken.numerics.model import Model
 
 Found = Iterator[tuple[str, Pin]]
 
@@ -63,13 +65,12 @@ class DataWatch:
         self._finder: FileFinder | None = None
         self._pass_files: PassFiles | None = None
         self._as_on_host = FileNames()
-        self._of_run: Pins = dict(self.plan.pins)
+        self._of_run: Pins = {key: pin for key, pin in self.plan.pins.items() if not is_of_an_example(key)}
         self._own: Pins = {}
         """What this process has hashed, with the stamps of its own copy."""
         self._unconfirmed: Pins = {}
         """The data set may cache what it has read, so a pin is reported until a step with it has been decided."""
-        self._examples: list[Callable[[], Iterable[tuple[str, int]]]] = []
-        """Since the last `report`."""
+        self._examples: ExamplePins | None = None
         self._loading_since: float | None = None
         self._changed_meanwhile = False
 
@@ -88,9 +89,12 @@ class DataWatch:
         self._loading_since = self._loading_since or time.time()
         return self._finder.loading() if self._finder else nullcontext()
 
-    def add_examples(self, hashes: Callable[[], Iterable[tuple[str, int]]]) -> None:
-        """Takes `example_hashes` for `report` to call. Only a read after the real load sees each edit before it."""
-        self._examples.append(hashes)
+    def follow(self, model: Model) -> None:
+        """Watches the loads of the model that trains, and pins its examples."""
+        model.loading, model.loads_into_zeros = self.loading, self.plan.loads_into_zeros
+        if self._finder:
+            self._examples = ExamplePins(model, self.plan.examples, self.plan.pins, self._finder.note_named)
+            model.on_example = self._examples.note
 
     def ignore_other_files(self) -> None:
         """Call it after layers have been built. The files that they have mapped or opened are no data."""
@@ -104,19 +108,19 @@ class DataWatch:
         """
         self.refuse_if_served()
         self._changed_meanwhile = False
-        for key in filter(is_of_an_example, disputed):  # It may have been one bad read, which is not repeated here.
-            self._unconfirmed.pop(key, None)
-        for hashes in self._examples:
-            self._unconfirmed.update((key, Pin(hashed, 0)) for key, hashed in hashes())
-        self._examples.clear()
+        examples = self._examples.report(disputed) if self._examples else {}
         self._unconfirmed.update(self.pins_of(self.take_used()))
         if self._changed_meanwhile:
             load_again()
+            examples |= self._examples.report(()) if self._examples else {}
             self._unconfirmed.update(self.pins_of(self.take_used()))
         self._unconfirmed.update(self.pins_of_keys(key for key in disputed if key not in self._unconfirmed))
         self._loading_since = None
         self._unconfirmed.update(self._pins_of_passes())
-        return DataUsed(dict(self._unconfirmed), min(changed_keys(self._of_run, self._unconfirmed), default=""))
+        changed = min(changed_keys(self._of_run, self._unconfirmed), default="")
+        if self._examples and not changed:
+            changed = self._examples.first_change()
+        return DataUsed(self._unconfirmed | examples, changed)
 
     def refuse_if_served(self) -> None:
         """Only rare examples may come from a server, so each step asks."""
@@ -125,10 +129,9 @@ class DataWatch:
 
     def pins_for_samples(self) -> Pins:
         """The data's, of the last `report`. If a file has changed meanwhile, passes may have had other contents."""
-        keys = (key for key in self._unconfirmed if not (key.endswith(OF_PASSES) or is_of_an_example(key)))
+        keys = (key for key in self._unconfirmed if not key.endswith(OF_PASSES))
         files = {key: _UNKNOWN if self._changed_meanwhile else self._unconfirmed[key] for key in keys}
-        examples = filter(is_of_an_example, self._unconfirmed)
-        return files | {key: self._of_run.get(key, self._unconfirmed[key]) for key in examples}
+        return files | (self._examples.for_samples() if self._examples else {})
 
     def has_had(self, pins: Pins, since: float) -> bool:
         """Whether this host's copies have had these contents ever since that Unix time."""
@@ -140,7 +143,10 @@ class DataWatch:
     def confirm(self, new: Mapping[str, Pin]) -> None:
         """Call it with each decision's pins."""
         self._unconfirmed.clear()
-        add_pins(self._of_run, dict(islice(new.items(), max(MOST_REMEMBERED - len(self._of_run), 0))))
+        files = ((key, pin) for key, pin in new.items() if not is_of_an_example(key))
+        add_pins(self._of_run, dict(islice(files, max(MOST_REMEMBERED - len(self._of_run), 0))))
+        if self._examples:
+            self._examples.confirm(new)
 
     def know(self, pins: Mapping[str, Pin]) -> None:
         """Takes all of the run's pins, so that no file with one of their stamps is read."""

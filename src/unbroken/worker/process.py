@@ -36,7 +36,6 @@ from unbroken.comm.sockets import Connection, Keys, Network
 from unbroken.comm.spot_checks import SpotCheckResult
 from unbroken.comm.system import REAL_SYSTEM, Inbox, do_nothing, hurry_sockets
 from unbroken.comm.transport import Transport
-from unbroken.data.example_pins import example_hashes
 from unbroken.data.watch import DataWatch
 from unbroken.device.interface import default_device
 from unbroken.errors import vital
@@ -119,9 +118,7 @@ def work(
     model.calls.retries_loads = model.calls.awaits_data = False
     model.allowed_uses, model.step_readers, model.check_pass = profile.allowed_uses, profile.step_readers, check_pass
     model.rates, model.rates_file = preflight.rates, rates_file
-    model.loading, model.loads_into_zeros = data.loading, data.plan.loads_into_zeros
-    if data.plan.pins_examples:
-        model.before_load = lambda *micro_batch: data.add_examples(partial(example_hashes, model, *micro_batch))
+    data.follow(model)
     data.each_block = partial(model.calls, DATA_FILES, "in a step", "pins")
     model.sparse_dims, model.order = profile.sparse_dims, profile.order
     model.held_out = profile.held_out

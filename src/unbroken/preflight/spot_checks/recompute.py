@@ -7,8 +7,7 @@ import time
 from collections.abc import Collection
 from functools import partial
 
-from unbroken.data.example_pins import example_hashes
-from unbroken.data.pins import is_of_an_example
+from unbroken.data.example_pins import has_other_examples
 from unbroken.errors import UnbrokenError
 from unbroken.numerics.accumulator import Bucket
 from unbroken.numerics.digests import combine
@@ -71,11 +70,10 @@ class Recomputer:
         """The compiled layers whose evaluations cannot be checked."""
 
     def has_other_examples(self, sample: PassSample) -> bool:
-        """Whether a server or a cache now gives an example of the sample with other contents than are pinned."""
-        if sample.held_out or not any(map(is_of_an_example, sample.files)):
+        """Whether the data set now gives an example of the sample with other contents than are pinned."""
+        if sample.held_out or not sample.files:
             return False
-        found = dict(example_hashes(self._model, self._model.order, sample.step, sample.micro_batch))
-        return any(found.get(key, pin.contents) != pin.contents for key, pin in sample.files.items())
+        return has_other_examples(self._model, sample.step, sample.micro_batch, sample.files)
 
     def difference(self, sample: Sample, tensors: Named) -> str:
         """Says what differs from the worker's results. Empty if nothing does."""

@@ -15,6 +15,7 @@ from typing import TypeVar
 import msgspec
 from msgspec.structs import replace
 
+from unbroken.agent.checking.older_runs import revision_of
 from unbroken.agent.checking.preflight_runner.batch_reader import BatchReader, Unreadable
 from unbroken.agent.checking.preflight_runner.loaded_job import LoadedJob, load_noting_inputs
 from unbroken.agent.checking.preflight_runner.recorded_inputs import InputCheck
@@ -30,6 +31,7 @@ from unbroken.checkpoint.records.texts import first_future
 from unbroken.checkpoint.store import StoreError, open_store
 from unbroken.checkpoint.store.timeouts import for_host
 from unbroken.data.data_paths import DataPaths
+from unbroken.data.example_pins import survey_examples
 from unbroken.data.job_reads import hash_reads, stamps_of_reads
 from unbroken.data.memory import DataInMemory, names_of
 from unbroken.data.modules import imported_code, library_versions
@@ -40,8 +42,10 @@ from unbroken.data.pins import (
     OF_PASSES,
     WRITTEN,
     DataPlan,
+    ExampleKind,
     changed_keys,
     describe_change,
+    is_of_an_example,
     is_written,
 )
 from unbroken.data.sources import check_weights, record_of
@@ -51,10 +55,11 @@ from unbroken.data.unseen_reads import Suffixes, find_unseen_reads
 from unbroken.data.watch import DataWatch, anchors_of
 from unbroken.errors import Damaged, JobFailed, Refused
 from unbroken.events import Failed, Pins
-from unbroken.job import PAST_STEPS, Job, way_on
+from unbroken.job import EXAMPLES, PAST_STEPS, Job, way_on
 from unbroken.numerics.digests import digest
 from unbroken.numerics.fork_start import with_fork_start
 from unbroken.numerics.future import Part, replaced_parts
+from unbroken.numerics.revision import with_revision
 from unbroken.preflight.fingerprint import Samples, example_of
 
 K = TypeVar("K")
@@ -95,7 +100,7 @@ def check_inputs(role: DataCheckRole, timeout: float, answer: int, early: Loaded
             unknown_until = recorded.check_rates(role.rates)
         to_the_store = connections() - connected
         loaded = early or load_noting_inputs(settings.job)
-        job = with_fork_start(loaded.job, recorded.fork_start)
+        job = with_fork_start(with_revision(loaded.job, revision_of(store)), recorded.fork_start)
         loaded = loaded._replace(job=job, own_connections={*loaded.own_connections, *to_the_store})
         check = DataCheck(recorded, loaded, role.samples, timeout, role.is_brief, settings.directory)
         check_weights(check.model)
@@ -145,13 +150,13 @@ class DataCheck:
         pinned = {*known.paths(), *self._used.paths()} - self._used.written
         whole = pinned & {*known.whole, *self._used.whole}
         self._watch.refuse_if_served()
-        self._unpinned.refuse_if_outside(job, bool(whole), bool(known.whole or self._plan.unseen))
-        self._plan = replace(self._plan, pins_examples=self._unpinned.any_beside(whole, pinned))
-        self._reads_unpinned = bool(job.unpinned_files) or self._plan.pins_examples
+        self._unpinned.refuse_if_outside(job, bool(known.whole or self._plan.unseen))
+        self._reads_unpinned = bool(job.unpinned_files) or EXAMPLES in job.unpinned or self._unpinned.any_beside(pinned)
         opens_files = self._used.absent or self._used.listed or self._used.written or whole - known.whole.keys()
         self._is_pinned_without_loads = not (self._reads_unpinned or opens_files)
         """Whether the examples come only from memory, and from files that are known once the job is loaded."""
         reader.load_within(self._watch.loading)
+        self._plan = replace(self._plan, examples=self._survey_examples(timeout))
         others = imported_code(), memory.settings, stamps_of_reads(job, loaded.read, reads)
         self._numbers, self._loader = memory.numbers, memory.numbers + digest(repr(others).encode())
         """The hash of all that turns the data into examples and is not pinned. It begins with that of the numbers."""
@@ -222,6 +227,14 @@ class DataCheck:
         except (OSError, NoAnswer):  # If there are such reads, `UnpinnedReads` then refuses the job.
             return {}
 
+    def _survey_examples(self, timeout: float) -> ExampleKind:
+        def elsewhere(load: Callable[[], list[int]]) -> list[int]:
+            with suppress(NoAnswer):  # The data set's threads do not survive a fork, for example.
+                return list(in_child(lambda: "the data set", load, int, 1, min(timeout, 2 * _AHEAD_SECONDS)))
+            return load()
+
+        return survey_examples(self.model, self._reader.now, elsewhere)
+
     def _older_baseline(self) -> Baseline:
         """What a run without pins knows of its data. That is nothing, if it is new."""
         steps, held_out = (dict(enumerate(HashList(self._store, name).read(), 1)) for name in ("steps", "held-out"))
@@ -230,7 +243,9 @@ class DataCheck:
         is_comparable = not (self._recorded.has_old_hashes or self._reader.loads_into_zeros)
         return replace(older, steps=steps, held_out=held_out) if is_comparable else older
 
-    def _compare(self, expected: Baseline, pinned: Pins, has_pins: bool) -> DataPlan:
+    def _compare(self, expected: Baseline, of_run: Pins, has_pins: bool) -> DataPlan:
+        pinned = {key: pin for key, pin in of_run.items() if not is_of_an_example(key)}
+        examples = ((key, pin) for key, pin in of_run.items() if is_of_an_example(key))
         if "evaluation" in self._replaced:  # A new held-out file is no copy of the old one.
             self._held_out_files = self._only_held_out() - expected.anchors.keys()
         anchors = {path: size for path, size in self._anchors.items() if path not in self._held_out_files}
@@ -252,7 +267,7 @@ class DataCheck:
         if has_pins:
             self._compare_memory(expected)
         self._judge_gaps(expected, has_pins, skipped)
-        return self._plan_with(dict(islice(pinned.items(), MOST_REMEMBERED)) | found)
+        return self._plan_with(dict(islice(chain(pinned.items(), examples), MOST_REMEMBERED)) | found)
 
     def _only_held_out(self) -> set[str]:
         """The files that loads from all over the held-out sets read, and those of the data set do not."""
@@ -271,8 +286,6 @@ class DataCheck:
 
     def _plan_with(self, known: Pins) -> DataPlan:
         plan, is_padded = self._watch.plan, self._reader.loads_into_zeros
-        reads_a_cache = any(is_written(plan.names(path), known) for path in self._used.paths())
-        plan = replace(plan, pins_examples=plan.pins_examples or reads_a_cache)
         return replace(plan, pins=known, has_files=bool(self._anchors), loads_into_zeros=is_padded)
 
     def _compare_samples(self, expected: Baseline) -> None:

@@ -1,0 +1,47 @@
+# What a data set returns is always pinned
+
+[Pins of files](pinned-data.md) need to know the files. For reads in C, a trial at the start counted bytes and watched folders, and then chose between pinning the examples, refusing the job and doing nothing.
+It [chose wrongly in both directions](bugs/edit-that-no-detector-sees.md). Now every example gets a pin, beside the pins of files.
+
+An example's pin is its hash when it is loaded as in step 1 with one fixed seed.
+
+| question | option | outcome |
+|---|---|---|
+| How to get that hash? | Load every example twice, as before. | Not kept. It doubles the requests to S3, and the decoding. |
+| | Store the position of the first use, and load again only on a difference. | Not built. A worker remembers only 250,000 pins, and so cannot always tell a first use. |
+| | **Take the step's own load, unless it has drawn or asked for the step.** | Chosen. The generators are compared with a new seeding, unless the hash is the known pin. |
+| An example takes the seed itself, or has uninitialised padding. | **A start loads 16 examples under two seeds.** | If one differs without a draw, all are loaded twice. |
+| Objects within examples | **Hash a second copy.** | Hashing makes an image decode itself, which `collate` could notice. Paths do not count. If two processes differ, only the rest of the example is pinned. |
+| `collate` reads the files. | Pin a lone example's batch. | It had hung a `collate` that searches for a partner. |
+| | **A path within an example pins that file.** | Chosen. |
+
+## What the rule deleted
+
+The counts of bytes from `/proc`, with their allowances for buffers and rereads; the refusal of "files that cannot be found"; the refusal of a data set that runs a program; and `DataPlan.pins_examples`, with the three rules that set it.
+
+The plan was to delete the watch on folders too. It stays, and can now only add pins. It alone covers a `collate` that opens files in C by an index, an edit before an example's first read, and the examples outside the sample.
+
+## What remains
+
+- Of more than a million examples, a fixed sample of a million is pinned. An example that draws is pinned by one draw, and one that asks for the step by step 1. The rest depends on the pins of files.
+- A `collate` that opens files in C, by paths that neither the examples nor its attributes have, was refused if the trial saw it. Now nothing pins those files unless `data_files` names them.
+
+## Cost
+
+Processor time to load and pin one of 4,096 pairs of small tensors, in one process, in three alternating runs on a busy machine:
+
+| | first epoch | later epochs |
+|---|---|---|
+| without pins of examples | 18 to 23 µs | 16 to 22 µs |
+| first version | 83 to 96 µs | 30 to 71 µs |
+| with Python's next draw in place of its state | 46 to 61 µs | 35 to 70 µs |
+
+With the first version, two workers on three cores of an overloaded machine had the same bits, and these median steps in three alternating runs:
+
+| job | before | after |
+|---|---|---|
+| 64 examples, width 512, first epoch | 74 to 87 ms | 80 to 114 ms |
+| 1,024 examples, width 64, first epoch | 102 to 141 ms | 209 to 285 ms |
+| the same, later epochs | 83 to 116 ms | 91 to 113 ms |
+
+So a job that does little else than load is up to twice as slow in its first epoch. In that epoch each decision and each step's event also carry about 30 bytes for each new pin. That was not measured with many workers.
