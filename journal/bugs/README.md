@@ -15,6 +15,7 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 | [The advice of `history` made a backup unresumable](advice-to-copy-the-history-again.md) | fixed |
 | [After a failover, a stop in a stalled update saved nothing](stop-after-a-failover-in-a-stalled-update.md) | fixed |
 | [`save`, `stop` and `drain` took silence for an answer](orders-take-silence-for-an-answer.md) | fixed |
+| [`stop` handed the state over to a host that could not obey it](stop-hands-over-to-a-frozen-agent.md) | fixed |
 | [`drain`, `save` and `stop` exited 0 although steps were lost](order-succeeds-without-its-step.md) | fixed |
 | [With room for twice its stage in `TMPDIR`, a worker still skipped every other copy](last-copy-takes-the-room-of-the-next.md) | fixed |
 | [A run whose ledger had lost a `--retract` could refuse every job](lost-retraction-refuses-every-job.md) | fixed |

@@ -78,6 +78,8 @@ class OperatedLeader(Leader):
         for name, why in self.orders.review(standing, self._hosts, size).items():
             if self.run.network.reaches(self, host := self._hosts[name][0]):
                 self.world.after(self.world.about(0.01), host, host.leave, why)
+        if self.orders.have_ended_the_run and self.host not in self._hosts:
+            self._exit_at = min(self._exit_at, self.world.now)
 
     def _write_status(self, stopped: bool = False) -> bool:
         with suppress(StoreError):

@@ -68,6 +68,12 @@ def _frozen_other(script: OperatedScript, host: Host) -> Heal:
     return _frozen(script, script.world.random.choice([other for other in script.run.hosts if other is not host]))
 
 
+def _frozen_agent(script: OperatedScript, host: Host) -> Heal:
+    """Its workers and its coordinator run on."""
+    host.freeze()
+    return host.thaw
+
+
 def _split(script: OperatedScript, host: Host) -> Heal:
     names = [one.name for one in script.run.hosts]
     script.world.random.shuffle(names)
@@ -113,6 +119,7 @@ TROUBLES = (
     _nothing,
     _frozen,
     _frozen_other,
+    _frozen_agent,
     _split,
     _failover,
     _lost_stage,
@@ -273,6 +280,16 @@ def test_a_stop_saves_the_state_of_evicted_workers_in_time(seed: int, is_ordered
         for host in script.run.hosts:
             host.stop()
     script.until(lambda: script.ledger.newest_step >= 5, within=2 * DEADLINE)
+
+
+@jitters
+@pytest.mark.parametrize("frozen", [0, 1])
+def test_a_stop_hands_nothing_over_to_a_host_that_cannot_obey(seed: int, frozen: int) -> None:
+    script = _script(seed, hosts=(1, 1), stages=1)
+    script.declare(*_KINDS)
+    _frozen_agent(script, script.run.hosts[frozen])
+    command = _ended(script, script.order(LiveRun.stop))
+    assert command.status == 0 and command.result == script.events(events.Stepped)[-1].step < 10
 
 
 @jitters

@@ -383,7 +383,7 @@ class CommitProtocol:
             self.recovery.restore.request(needed=True)  # Another coordinator saved the last step. Ask for its manifest.
         elif self.checkpointing.is_permanent(self.state.step) and not self.stop.is_asked:
             self._work(None)
-        elif not self.stop.closing or self.membership.leaving:
+        elif not self.stop.is_final or self.membership.leaving:
             self.quiesce()  # The stop's checkpoint is committed, so the workers that are leaving may go.
 
     def _awaits_kills(self) -> bool:

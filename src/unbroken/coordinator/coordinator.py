@@ -162,11 +162,11 @@ class Coordinator:
         return is_computing and not (has_faults or is_busy or self.ended)
 
     def owes_checkpoint(self) -> bool:
-        """Whether a closing coordinator must stay until a checkpoint is committed."""
+        """Whether the coordinator of a run that stops must stay until a checkpoint is committed."""
         if self.ending.finding:
             return False
         done = self.stop.is_over() or (self.log.progress <= self.log.saved and (self._idle or not self.round.members))
-        return self.stop.closing and bool(self.checkpointing.checkpoint or self.stop.awaits_store or not done)
+        return self.stop.is_final and bool(self.checkpointing.checkpoint or self.stop.awaits_store or not done)
 
     def effects(self) -> list[Effect]:
         if not (self.ended or self.ending.finding) and (seq := self.checkpointing.clean_up_if_due()):

@@ -79,6 +79,7 @@ class Orders:
         self._owed = {name: self._owes(name, order) for name, order in standing.items() if order}
         self._sure = {name for name, order in standing.items() if order and not self._is_unsure(name, order)}
         self._coordinator.checkpointing.order(self._wants_a_checkpoint())
+        self._coordinator.stop.is_ordered = bool(self._of_kind("stop"))
         leaving: dict[str, Leave] = dict.fromkeys(hosts if self._of_kind("stop") else (), "stop")
         return leaving | dict.fromkeys(self.drained.intersection(hosts), "drain")
 

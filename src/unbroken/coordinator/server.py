@@ -310,6 +310,8 @@ class _Server:
     def _obey(self, standing: dict[str, Order | None]) -> None:
         subscribers = self._subscribers
         subscribers.tell_to_leave(self._orders.review(standing, subscribers.names, subscribers.size))
+        if self._orders.have_ended_the_run and self._candidacy.agent not in subscribers.names:
+            self._leave_at = self._leave_at or time.monotonic()  # Its own agent is frozen, and cannot tell it to go.
         if standing:
             self._storage.status = self._status()
 

@@ -65,6 +65,8 @@ class Stop:
 
     closing: bool = False
     """Set if no coordinator can follow this one. The run then writes a checkpoint, and computes no more steps."""
+    is_ordered: bool = False
+    """Set while `unbroken stop` stands. That has the same effect, also on the workers of hosts that fail to obey."""
     is_saving: bool = False
     """Whether a stop has ended training, as of the last tick. The storage thread reads it."""
     is_emergency: bool = False
@@ -78,9 +80,14 @@ class Stop:
     _awaits_store_until: float = 0.0
 
     @property
+    def is_final(self) -> bool:
+        """Whether the whole run stops, whichever workers are leaving."""
+        return self.closing or self.is_ordered
+
+    @property
     def is_asked(self) -> bool:
         """Whether the coordinator, a member, or an evicted worker whose state may be needed is waiting to exit."""
-        if self.closing or not self.membership.leaving.isdisjoint(self.round.members):
+        if self.is_final or not self.membership.leaving.isdisjoint(self.round.members):
             return True
         return self._has_evicted_leaver
 
@@ -99,8 +106,8 @@ class Stop:
     def ends_training(self) -> bool:
         """Whether no sound pipeline will be left. Hosts that are left out for their faults may never save the state."""
         live, leaving, usable = self.membership.live.keys(), self.membership.leaving, self.balancer.usable
-        if self.closing or not (leaving or self._has_evicted_leaver):
-            return self.closing
+        if self.is_final or not (leaving or self._has_evicted_leaver):
+            return self.is_final
         return not usable(live - leaving - self.recovery.blame.avoided(live, usable))
 
     def is_overdue(self) -> bool:
