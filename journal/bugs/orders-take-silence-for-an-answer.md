@@ -4,6 +4,7 @@ Severity: wrong answer. Status: fixed.
 
 **How it showed.** In a split, `save` confirmed the old step of a paused side. `stop` took an earlier stop for its own. It called a live run dead from a machine that had only S3, and also after a drain without etcd.
 It exited 2 if the store was away as it began. Ctrl-C left its order standing without a word, and hosts that resumed a stopped run obeyed the old order again.
+Two of the tester's leads showed in tests: `drain MACHINE` in a failover missed a host that had yet to find the new coordinator, and a late order deleted those of a later launch.
 
 **Found by.** An independent tester of the operator's tools, which is a model.
 

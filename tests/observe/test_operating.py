@@ -11,12 +11,14 @@ from tests.simulation.store import Files
 from unbroken.checkpoint.ledger import Ledger
 from unbroken.checkpoint.ledger.changes import End, Launch, Save, Stop
 from unbroken.checkpoint.records.logs import Evidence
-from unbroken.checkpoint.records.run import Status, write_status
+from unbroken.checkpoint.records.orders import Order, OrderBox
+from unbroken.checkpoint.records.run import Status, read_written_status, write_status
 from unbroken.checkpoint.store import StoreError, open_store
 from unbroken.checkpoint.writer import Writer
 from unbroken.comm.shared_flags import PROTOCOL
 from unbroken.comm.system import System
 from unbroken.errors import Refused, UnbrokenError
+from unbroken.events import LaidOut, Process
 from unbroken.observe.operating import LiveRun
 
 LAUNCH = Launch("launch", 0.0, "", job=f"(protocol {PROTOCOL})")
@@ -78,6 +80,30 @@ def test_an_order_that_cannot_be_withdrawn_says_so() -> None:
     with pytest.raises(KeyboardInterrupt):
         run.stop()
     assert "may still obey it" in notes[-1]
+
+
+def test_a_drain_in_a_failover_names_all_hosts_of_the_machine() -> None:
+    def arrive(now: float) -> None:
+        orders.extend(OrderBox(files, LAUNCH.id, b"key").read().values())
+        if orders:
+            raise KeyboardInterrupt
+        layout = LaidOut(now, 3, Process("b", 1), (), "1f1b") if now > 5 else None
+        write_status(files, replace(status, time=now, layout=layout, hosts=("a-1", "a-2")[: 1 + (now > 4)]))
+
+    run, files, clock, _ = _silent_run()
+    status, orders = replace(read_written_status(files), state="recovering", hosts=("a-1",)), []
+    write_status(files, status)
+    clock.on_sleep = arrive
+    with pytest.raises(KeyboardInterrupt):
+        run.drain("a")
+    assert orders[0].hosts == ("a-1", "a-2")
+
+
+def test_a_late_order_deletes_none_of_a_later_launch() -> None:
+    Ledger(files := Files()).append(LAUNCH)
+    for launch in ("first", LAUNCH.id, "second"):
+        OrderBox(files, launch, b"key").place("name", Order("stop"))
+    assert files.list("orders") == [f"orders/{LAUNCH.id}/name", "orders/second/name"]
 
 
 def test_a_run_of_another_version_takes_no_order() -> None:

@@ -175,10 +175,13 @@ class LiveRun:
             workers = status.layout.workers if status.layout else ()
             named = {name, *(host_of(worker.id) for worker in workers if name in (worker.id, worker.host))}
             machine = machine_name(name)
-            if hosts := tuple(host for host in status.hosts if host in named or host.rpartition("-")[0] == machine):
-                return hosts
+            hosts = tuple(host for host in status.hosts if host in named or host.rpartition("-")[0] == machine)
             first = first if first and first.generation == status.generation else status
-            if status.time - first.time > _ARRIVAL:
+            has_waited = status.time - first.time > _ARRIVAL
+            # Until a new coordinator has its layout, it may have heard only some of a machine's hosts.
+            if hosts and (status.layout or status.state == "paused" or hosts == (name,)):
+                return hosts
+            if has_waited and not hosts:
                 more = f", and {len(status.hosts) - _LISTED_HOSTS} more" if len(status.hosts) > _LISTED_HOSTS else ""
                 raise Refused(f"The run has no host {name!r}. It has {', '.join(status.hosts[:_LISTED_HOSTS])}{more}.")
         if self._ending == _SILENT:

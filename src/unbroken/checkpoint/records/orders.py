@@ -10,6 +10,7 @@ from typing import Literal
 
 import msgspec
 
+from unbroken.checkpoint import ledger
 from unbroken.checkpoint.store import Store
 from unbroken.comm.settings import Credentials
 from unbroken.comm.sockets import Keys
@@ -56,9 +57,11 @@ class OrderBox:
         self._known: dict[str, Order | None] = {}
 
     def place(self, name: str, order: Order) -> None:
-        """Also deletes the orders to other launches."""
-        for path in self._store.list(_FOLDER):
-            if not path.startswith(self._folder):
+        """Also deletes the orders to earlier launches."""
+        others = [path for path in self._store.list(_FOLDER) if not path.startswith(self._folder)]
+        current = ledger.read(self._store).launch if others else None  # After the listing, so it has no later launch.
+        for path in others:
+            if not (current and path.startswith(f"{_FOLDER}/{current.id}/")):
                 self._store.delete(path)
         self._store.put(self._folder + name, self._seal(name, msgspec.json.encode(order)))
 
