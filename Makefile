@@ -91,6 +91,7 @@ rehearse: $(READY)
 
 fuzz: $(READY)
 	$(BIN)/python -m tests.job_fuzzer --jobs 2200
+	$(BIN)/python -m tests.job_fuzzer --modules --jobs 2000
 
 # Trains through a kill on conda-forge's oldest and newest Python, each with the oldest and the newest PyTorch.
 # It needs micromamba, and 7 GB of disk for one environment at a time.

@@ -179,6 +179,20 @@ class KeepsAScale(Base):
             block.shared = shared
 
 
+class KeepsAScaleInADictionary(Base):
+    class Inner(Block):
+        def forward(self, x: Tensor) -> Tensor:
+            if len(x) == 1 and current_step() == 2:
+                self.shared["scale"] = x.detach().std()
+            return super().forward(x / self.shared.get("scale", 1.0))
+
+    def __init__(self) -> None:
+        super().__init__(self.Inner)
+        shared: dict[str, Tensor] = {}
+        for block in self.blocks:
+            block.shared = shared
+
+
 class Swallows(Base):
     class Inner(Block):
         def forward(self, x: Tensor) -> Tensor:
@@ -203,9 +217,10 @@ class Swallows(Base):
         (partial(SwitchesForGood, ""), "leaves blocks.0.is_on changed for later passes"),
         (ChangesANumberForGood, "not by what a module or an earlier pass has left behind"),
         (KeepsAScale, "reads blocks.0.shared.scale, which an earlier pass has left"),
+        (KeepsAScaleInADictionary, "reads blocks.0.shared, which an earlier pass has left"),
         (Swallows, "attribute blocks.0.size, which only another layer has set"),
     ],
-    ids=["generator", "hook", "switch", "number", "scale", "except"],
+    ids=["generator", "hook", "switch", "number", "scale", "dictionary", "except"],
 )
 def test_what_no_log_can_carry_stops_the_run(model: Callable[[], Base], reason: str) -> None:
     job = cut(job_with(model))

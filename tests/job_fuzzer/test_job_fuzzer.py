@@ -1,4 +1,4 @@
-"""A sample of the fuzzer's jobs. `make fuzz` runs 2,200."""
+"""A sample of the fuzzer's jobs. `make fuzz` runs 2,200, and 2,000 whole modules."""
 
 import subprocess
 import sys
@@ -6,7 +6,7 @@ from collections.abc import Iterable
 
 import pytest
 
-from tests.job_fuzzer import features
+from tests.job_fuzzer import features, whole_modules
 from tests.job_fuzzer.generator import generate
 from tests.support.harness import ROOT
 
@@ -37,7 +37,19 @@ def test_seeds_that_found_bugs_still_pass() -> None:
     assert_passes(failed)
 
 
-def assert_passes(seeds: Iterable[int]) -> None:
-    command = [sys.executable, "-m", "tests.job_fuzzer", "--parallel", "1", "--seeds", *map(str, seeds)]
+def test_the_full_run_of_modules_has_every_feature_and_trap() -> None:
+    modules = [whole_modules.generate(seed) for seed in range(2000)]
+    assert {name for module in modules for name in module.features} == set(whole_modules.FEATURES)
+    assert {module.trap for module in modules} == {None, *whole_modules.TRAPS}
+    assert whole_modules.generate(7) == modules[7]
+
+
+@pytest.mark.parametrize("seeds", [(10, 12, 121, 157), (182, 188, 216, 217)])
+def test_modules_that_found_bugs_train_as_their_plain_loops_do_or_are_refused_for_a_trap(seeds: Iterable[int]) -> None:
+    assert_passes(seeds, "--modules")
+
+
+def assert_passes(seeds: Iterable[int], *flags: str) -> None:
+    command = [sys.executable, "-m", "tests.job_fuzzer", *flags, "--parallel", "1", "--seeds", *map(str, seeds)]
     result = subprocess.run(command, cwd=ROOT, capture_output=True, text=True)
     assert result.returncode == 0, result.stdout + result.stderr

@@ -232,6 +232,16 @@ class GivesItsGenerator(Base):
         return x
 
 
+class FixedPattern(Base):
+    def body(self, x):
+        for block in self.blocks:
+            x = block(x) + 1
+            with torch.random.fork_rng():
+                torch.manual_seed(0)
+                x = x + torch.randn(WIDTH)
+        return x
+
+
 class ReentrantAfterAFrozenEmbedding(Base):
     """PyTorch gives its blocks no gradient."""
 
@@ -293,6 +303,7 @@ MODELS = {
     **{f"prepares by {way}": partial(Prepares, way) for way in ("method", "switch", "hooks")},
     "hooks for a while": HooksForAWhile,
     "generator in an object": GivesItsGenerator,
+    "fixed pattern": FixedPattern,
     "reentrant": ReentrantAfterAFrozenEmbedding,
     "through NumPy": ThroughNumPy,
     "catches an error": CatchesAnError,

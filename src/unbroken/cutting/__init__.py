@@ -8,8 +8,15 @@
     calls.py, values.py      see the calls in `forward`, and describe their results
     trial.py, finding.py     find the cuts in the preflight, and compare the layers with the whole model
     piece.py, replay.py      are a layer and its pass. passing.py chooses what it passes on
-    reach.py, changes.py     see what a pass changes in objects, and log, hide or undo it, by the trial's roles.py
-    generators.py            refuses a generator's state that crosses a cut
+
+A pass may change objects too:
+
+    objects.py, reach.py     find them and compare them. named_code.py and state.py say who could read a change
+    changes.py, effects.py   put a call's changes into the log, or hide them (hidden.py, unknown.py)
+    roles.py                 learns in the trial which to log
+    undoing.py               undoes what `forward` had no time to put back
+    generators.py            refuses a generator's state that crosses a cut, and backward_reads.py a hook's variable
+    older_cuts.py            stops a stored run where its layers used to compute something else
 
 Start with replay.py.
 """

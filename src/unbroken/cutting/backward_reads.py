@@ -9,8 +9,13 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from unbroken.cutting.calls import Call
-from unbroken.cutting.changes import name_of
-from unbroken.cutting.reach import Finder, Node, Reach, are_same, code_of, get_attribute
+from unbroken.cutting.named_code import code_of
+from unbroken.cutting.objects import (
+    are_same,
+    get_attribute,
+    name_of,
+)
+from unbroken.cutting.reach import Finder, Node, Reach
 from unbroken.numerics.update.code_names import names_in
 
 

@@ -155,9 +155,12 @@ class Observer(TorchFunctionMode):
         token = collector.set(partial(self._on_accumulate, collector.get()))
         try:
             with replacing_checkpoints(self._for_checkpoint), wrapping_autograd_functions(self._on_function), self:
-                return run_forward(self.anatomy.model, self._units, self._on_unit, args, kwargs)
+                return run_forward(self.call_model, self._units, self._on_unit, args, kwargs)
         finally:
             collector.reset(token)
+
+    def call_model(self, /, *args: Any, **kwargs: Any) -> Any:
+        return self.anatomy.model(*args, **kwargs)
 
     def _on_accumulate(self, usual: Any, buffer: Tensor, values: Tensor | float) -> None:
         """It is one call, since only the layer that has the buffer runs the same code for it as the trial."""

@@ -32,12 +32,12 @@ def set_state(generator: torch.Generator, state: str) -> None:
         generator.set_state(torch.frombuffer(bytearray.fromhex(state), dtype=torch.uint8))
 
 
-def global_generators() -> object:
+def other_generators() -> object:
     """Only a call may move these, since every later layer would repeat any other draw, with a seed of its own."""
     state: object = numpy.random.get_state(legacy=False)["state"]
     assert isinstance(state, dict)
     of_numpy = state.get("pos"), numpy.asarray(state.get("key", state.get("state"))).tobytes()
-    return random.getstate(), of_numpy, state_of(torch.default_generator)
+    return random.getstate(), of_numpy
 
 
 class Marks:
@@ -45,7 +45,7 @@ class Marks:
 
     def __init__(self, index: int, refusal: Callable[[str], Exception]) -> None:
         self._index, self._refusal = index, refusal
-        self._at_start, self._own = global_generators(), torch.get_rng_state()
+        self._at_start, self._own = other_generators(), torch.get_rng_state()
         self._layer, self._mark = -1, self._own
         self._has_begun = False
         self.enter(0)
@@ -64,11 +64,14 @@ class Marks:
         if is_first:
             self.enter(layer)
             self._has_begun = layer == self._index
-            if layer != self._layer or (self._has_begun and global_generators() != self._at_start):
+            if layer != self._layer or (self._has_begun and self._has_moved()):
                 raise self._refusal(OWN_RANDOMNESS)
         seed = torch.initial_seed()
         if seed in _MARKS and seed != _MARKS[layer]:
             raise self._refusal(OWN_RANDOMNESS)
+
+    def _has_moved(self) -> bool:
+        return other_generators() != self._at_start or not torch.equal(torch.get_rng_state(), self._own)
 
     def end(self) -> None:
         """The loss draws next, and must not get a mark that `forward` has restored at its end."""

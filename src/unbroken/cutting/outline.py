@@ -15,6 +15,8 @@ class Role(Enum):
     """It gets a tensor that depends on the batch. That is in the log if a later branch could read it."""
     HIDDEN = "hidden"
     """Such as a count or a time. A `forward` that reads it in a later layer stops the run."""
+    NUMBER = "number"
+    """One module alone puts it into an object that others have too. A later one that computes with it stops the run."""
     CACHE = "cache"
     """Each layer fills its own."""
 
@@ -48,6 +50,8 @@ class Outline(msgspec.Struct, frozen=True):
     """The names of the places that `forward` has left changed."""
     reads: frozenset[str] = frozenset()
     """The names of the attributes that `forward` has read from modules."""
+    resets: frozenset[str] = frozenset()
+    """The names of the places that it has assigned, as after reading a sum."""
     last_branch: int = 0
     """The last layer in which `forward` may choose another branch, by the step or by a tensor's value."""
     first_inputs: str = ""

@@ -13,7 +13,7 @@ from typing import Any
 import torch
 from torch import Tensor
 
-from unbroken.cutting.changes import GIVEN
+from unbroken.cutting.effects import GIVEN
 from unbroken.cutting.reach import Reach
 from unbroken.cutting.shell import OWN_FILES, run_forward
 from unbroken.cutting.values import FEW_ELEMENTS, Values

@@ -14,10 +14,10 @@ from torch import Tensor, nn
 from torch.utils.checkpoint import checkpoint
 
 from unbroken.cutting.calls import Anatomy, Call, values_read_by
-from unbroken.cutting.changes import State
 from unbroken.cutting.outline import Outline
 from unbroken.cutting.replay import EVAL, Make, Passed, Replay
 from unbroken.cutting.shell import ancestors, cannot_cut, hold, remembered
+from unbroken.cutting.state import State
 from unbroken.cutting.values import tensors_in
 from unbroken.errors import Refused
 from unbroken.numerics.execution import CompiledCall
@@ -183,7 +183,8 @@ class Piece(nn.Module):
         else:  # A check may try this layer in one mode on inputs from the other. Only its own calls can be in its mode.
             in_own_mode: Make = self._in_mode(self.training, torch.is_grad_enabled())(self._make)
             with self._in_mode(not self.training, not self.training):
-                result = replay(in_own_mode).go_on(passed)
+                to_hide, result = state.to_hide, replay(in_own_mode).go_on(passed)
+            state.to_hide = to_hide  # No run has such a pass.
         self._refuse_new_buffers()
         return result if self._index == len(self._outline.layers) - 1 else self._pack(result)
 
@@ -209,12 +210,15 @@ class Piece(nn.Module):
 
     @contextmanager
     def _in_mode(self, mode: bool, has_gradients: bool) -> Iterator[None]:
+        modes, was = {module: module.training for module in self._anatomy.model.modules()}, self.training
         self.train(mode)
         try:
             with torch.set_grad_enabled(has_gradients):
                 yield
         finally:
-            self.train(not mode)
+            self.train(was)
+            for module, training in modes.items():  # `forward` may have set some.
+                module.training = training
 
     def _pack(self, passed: Passed) -> Any:
         """The values alone if the log is the usual one. Otherwise None and the log follow them."""

@@ -1,55 +1,46 @@
-"""Finds all the objects that a model or a call's arguments lead to, and tells what has changed in them.
+"""Finds all the objects that a model or a call's arguments lead to, and tells what has changed in them."""
 
-Each object has a path, by which another process finds its own copy. A path's steps are the names of attributes, and
-`[key]` or `#position` for what a container holds.
-"""
-
-import random
-from argparse import Namespace
+from bisect import bisect
 from collections import deque
-from collections.abc import Callable, Container, Iterable, Iterator, Mapping
-from contextlib import suppress
+from collections.abc import Callable, Collection, Container, Iterator, Mapping
 from contextvars import ContextVar
 from dataclasses import dataclass, field
-from functools import partial
-from itertools import compress, count, repeat
-from operator import is_not, ne, or_
-from types import CellType, FunctionType, MethodType, ModuleType, SimpleNamespace
+from itertools import accumulate, chain, compress, count
+from operator import is_not, ne
+from types import CellType, ModuleType
 from typing import Any, NamedTuple
 
-import numpy
-import torch
 from torch import Tensor, nn
 
-from unbroken.cutting.unknown import Unknown
+from unbroken.cutting.named_code import code_of
+from unbroken.cutting.objects import (
+    MISSING,
+    MOST_ITEMS,
+    Globals,
+    Path,
+    are_same,
+    children_of,
+    inner_state,
+    is_followed,
+    is_fraction,
+    is_plain_class,
+    is_the_job_s,
+    own_attributes,
+    tables_of,
+)
 from unbroken.numerics.state import SCALARS
 from unbroken.numerics.update.code_names import names_in
 from unbroken.numerics.update.contents import (
-    attributes_of,
-    by_class,
     container_of,
-    is_same,
-    is_written_in_python,
     items_of,
-    pairs_of,
-    set_attributes,
 )
-from unbroken.numerics.update.libraries import is_standard, package_of
-from unbroken.torch_private import CALL_OVERRIDE, TABLES, version_of, without_function_modes
+from unbroken.numerics.update.libraries import package_of
+from unbroken.torch_private import version_of, without_function_modes
 
-Path = tuple[str, ...]
-MISSING: Any = object()
-"""The value of an attribute that is not there."""
 ARGUMENTS, GLOBALS = "(arguments)", "(globals)"
 """The first steps of the paths that do not begin at the model."""
-MOST_ITEMS = 512
-"""A longer container is taken for a vocabulary or a history, and is not watched."""
 _DEEPEST = 12
 """Steps from the nearest module, the arguments or a global."""
-_LARGEST_ARRAY = 1 << 16
-_OURS = ("torch", "unbroken", "numpy")
-_ITERATORS = tuple(map(type, (iter([0]), iter((0,)), iter(range(0)), reversed([0]))))
-_GENERATORS = (torch.Generator, random.Random, numpy.random.Generator, numpy.random.RandomState)
 
 
 @dataclass(slots=True, eq=False)
@@ -107,11 +98,14 @@ class Change(NamedTuple):
 class _Live:
     """Iterates over what a function returns at that time."""
 
-    def __init__(self, read: Callable[[], Iterable[Any]]) -> None:
+    def __init__(self, read: Callable[[], Collection[Any]]) -> None:
         self._read = read
 
     def __iter__(self) -> Iterator[Any]:
         return iter(self._read())
+
+    def __len__(self) -> int:
+        return len(self._read())
 
 
 @dataclass(slots=True, eq=False)
@@ -124,7 +118,7 @@ class _Watch:
     contents: Any = None
 
     def read(self) -> Any:
-        return items_of(self.node.thing) if self.has_items else _attributes(self.node.thing)
+        return items_of(self.node.thing) if self.has_items else own_attributes(self.node.thing)
 
     def changes(self) -> list[Change]:
         old, new = self.contents, self.read()
@@ -138,17 +132,6 @@ class _Watch:
 def _are_equal(one: Any, other: Any) -> bool:
     """A fraction that has been computed anew counts as a change, since it would be one for any other batch."""
     return type(one) is type(other) and not is_fraction(one) and are_same(one, other)
-
-
-def are_same(one: Any, other: Any) -> bool:
-    """As `is_same`, but it does not touch an `Unknown`."""
-    if type(one) is type(other) is tuple:
-        return len(one) == len(other) and all(map(are_same, one, other))
-    return one is other or (type(one) is not Unknown and is_same(one, other))
-
-
-def is_fraction(value: Any) -> bool:
-    return issubclass(type(value), float | numpy.floating) and not value.is_integer()
 
 
 class _Walk:
@@ -167,7 +150,7 @@ class _Walk:
             return
         if node := self.nodes.get(id(thing)):
             node.referrers += [path] if path != node.path else []
-        elif depth <= _DEEPEST and _is_followed(thing):
+        elif depth <= _DEEPEST and is_followed(thing):
             self.nodes[id(thing)] = node = Node(thing, path, parent, depth)
             self._due.append(node)
 
@@ -188,7 +171,7 @@ class _Walk:
             node = self._due.popleft()
             if issubclass(type(node.thing), Tensor):
                 self.tensors.append(node)
-            elif (state := _state_of(node.thing)) is not None:
+            elif (state := inner_state(node.thing)) is not None:
                 self._others.append((node, state))
             else:
                 self._watch(node)
@@ -200,9 +183,9 @@ class _Walk:
             views = [dict.keys(thing), dict.values(thing)] if isinstance(thing, dict) else [thing]
             self._watches += [_Watch(node, True, views)] if base.__len__(thing) <= MOST_ITEMS else []
         if isinstance(thing, nn.Module):
-            self._watches.append(_Watch(node, False, [table.values() for table in _tables(thing)]))
+            self._watches.append(_Watch(node, False, [table.values() for table in tables_of(thing)]))
         elif kind in (CellType, ContextVar) or hasattr(kind, "__slots__"):
-            self._watches.append(_Watch(node, False, [_Live(lambda: _attributes(thing).values())]))
+            self._watches.append(_Watch(node, False, [_Live(lambda: own_attributes(thing).values())]))
         elif isinstance(thing, type | ModuleType) or is_plain_class(kind):
             self._watches.append(_Watch(node, False, [getattr(thing, "__dict__", {}).values()]))
 
@@ -221,16 +204,23 @@ class _Walk:
         self._owners_of_empty = [watch for watch, view in pairs if not view]
         self._views = [view for _, view in pairs if view]
         self._owners = [watch for watch, view in pairs if view]
-        self._seen = list(map(tuple, self._views))
+        self._lengths, self._seen = list(map(len, self._views)), list(chain.from_iterable(self._views))
+
+    def _changed_watches(self) -> list[_Watch]:
+        """This runs a few times in each pass, so the usual case has no loop in Python."""
+        lengths, seen = self._lengths, self._seen
+        self._lengths, self._seen = list(map(len, self._views)), list(chain.from_iterable(self._views))
+        if lengths == self._lengths and not any(map(is_not, seen, self._seen)):
+            return []
+        resized, starts = list(compress(count(), map(ne, lengths, self._lengths))), [0, *accumulate(self._lengths)]
+        for number in resized:  # So that the two lists are in step.
+            seen[starts[number] : starts[number] + lengths[number]] = self._seen[starts[number] : starts[number + 1]]
+        replaced = (bisect(starts, position) - 1 for position in compress(count(), map(is_not, seen, self._seen)))
+        return [self._owners[number] for number in sorted({*resized, *replaced})]
 
     def changes(self) -> list[Change]:
-        """This runs a few times in each pass, so the search for a difference has no loop in Python."""
-        seen, now = self._seen, list(map(tuple, self._views))
-        has_other_items = map(any, map(map, repeat(is_not), seen, now))
-        differs = map(or_, has_other_items, map(ne, map(len, seen), map(len, now)))
-        watches = dict.fromkeys(compress(self._owners, differs))
+        watches = dict.fromkeys(self._changed_watches())
         filled = list(compress(self._owners_of_empty, self._empty))
-        self._seen = now
         found = [change for watch in watches | dict.fromkeys(filled) for change in watch.changes()]
         too_long = [watch for watch in watches if watch.has_items and len(watch.node.thing) > MOST_ITEMS]
         if filled or too_long:
@@ -241,7 +231,7 @@ class _Walk:
             written = compress(count(), map(ne, old, self._versions))
             found += [Change(self._counted[number], None, None, None) for number in written]
         for number, (node, state) in enumerate(self._others):
-            if (new := _state_of(node.thing)) != state:
+            if (new := inner_state(node.thing)) != state:
                 self._others[number] = node, new
                 found.append(Change(node, None, state, new))
         return found
@@ -265,10 +255,10 @@ class Reach:
             self._later.begin()
 
     def _add_globals(self) -> None:
-        walk, scopes = self._first, dict[int, _Globals]()
+        walk, scopes = self._first, dict[int, Globals]()
         for function in code_of(node.thing for node in list(walk.nodes.values())):
             names = names_in(function.__code__)
-            scope = scopes.setdefault(id(function.__globals__), _Globals(function))
+            scope = scopes.setdefault(id(function.__globals__), Globals(function))
             walk.add_namespace(scope, package_of(function), names.globals)
             for name, cell in zip(function.__code__.co_freevars, function.__closure__ or (), strict=True):
                 if id(cell) not in walk.nodes:  # A method's, which all copies of the model share.
@@ -277,7 +267,7 @@ class Reach:
                 if issubclass(type(value), type | ModuleType) and is_the_job_s(value):
                     walk.add_namespace(value, f"{package_of(value)}.{value.__name__}", names.attributes)
         for kind in {base for node in list(walk.nodes.values()) for base in type(node.thing).__mro__}:
-            if is_plain_class(kind) and is_the_job_s(kind) and kind is not _Globals:
+            if is_plain_class(kind) and is_the_job_s(kind) and kind is not Globals:
                 data = [name for name, value in vars(kind).items() if name[:2] != "__" and not callable(value)]
                 walk.add_namespace(kind, f"{package_of(kind)}.{kind.__name__}", data)
         walk.go_on()
@@ -310,166 +300,3 @@ class Reach:
                 self._later.go_on()
                 self._later.begin()
         return found
-
-
-class _Globals:
-    """Shows a file's globals as attributes."""
-
-    def __init__(self, function: FunctionType) -> None:
-        self.__dict__ = function.__globals__
-
-
-def _tables(module: nn.Module) -> list[dict[str, Any]]:
-    return [vars(module), *(vars(module)[name] for name in TABLES[1:])]
-
-
-def _attributes(thing: Any) -> dict[str, Any]:
-    """A module's children and buffers count. Its parameters are watched by others."""
-    if isinstance(thing, nn.Module):
-        own = {name: value for table in _tables(thing) for name, value in table.items()}
-        for name in (*TABLES, CALL_OVERRIDE):
-            own.pop(name, None)
-        return own
-    if type(thing) is ContextVar:
-        with suppress(LookupError):
-            return {"value": thing.get()}
-        return {}
-    return dict(vars(thing)) if isinstance(thing, type) else attributes_of(thing)
-
-
-def get_attribute(thing: Any, name: str) -> Any:
-    """Without those of its class."""
-    if isinstance(thing, nn.Module):
-        return next((table[name] for table in _tables(thing) if name in table), MISSING)
-    return _attributes(thing).get(name, MISSING)
-
-
-def set_attribute(thing: Any, name: str, value: Any) -> None:
-    """Runs none of the job's code. `MISSING` deletes the attribute."""
-    if isinstance(thing, nn.Module):
-        table = next((table for table in _tables(thing) if name in table), vars(thing))
-        table.pop(name, None) if value is MISSING else table.__setitem__(name, value)
-    elif type(thing) is ContextVar:
-        thing.set(None if value is MISSING else value)
-    elif value is MISSING:
-        if get_attribute(thing, name) is not MISSING:
-            delattr(thing, name) if isinstance(thing, type) else set_attributes(thing, {}, [name])
-    elif isinstance(thing, type):
-        setattr(thing, name, value)
-    else:
-        set_attributes(thing, {name: value})
-
-
-def children_of(thing: Any) -> dict[str, Any]:
-    """By their steps in a path."""
-    kind = type(thing)
-    if kind is FunctionType:
-        if not is_the_job_s(thing):
-            return {"__wrapped__": vars(thing).get("__wrapped__")}
-        cells = dict(zip(thing.__code__.co_freevars, thing.__closure__ or (), strict=True))
-        return cells | {"__defaults__": thing.__defaults__}
-    if kind is MethodType:
-        return {"__self__": thing.__self__, "__func__": thing.__func__}
-    if kind is partial:
-        return {"func": thing.func, "args": thing.args, "keywords": thing.keywords}
-    has_attributes = kind in (CellType, ContextVar) or isinstance(thing, type | ModuleType) or is_plain_class(kind)
-    found = _attributes(thing) if has_attributes or isinstance(thing, nn.Module) else {}
-    if not (container_of(kind) or issubclass(kind, tuple)) or len(thing) > MOST_ITEMS or issubclass(kind, set):
-        return found
-    if not issubclass(kind, dict):
-        return found | {f"#{position}": item for position, item in enumerate(thing)}
-    for position, (key, item) in enumerate(pairs_of(items_of(thing))):  # Numbers of hooks differ among processes.
-        found[f"[{key}]" if type(key) is str else f"#{position}"] = item
-    return found
-
-
-def follow(root: Any, path: Iterable[str], unwrap: Callable[[Any], Any]) -> Any:
-    """`MISSING` if the path leads nowhere. `unwrap` gives the object that an `Unknown` hides."""
-    for step in path:
-        is_attribute = issubclass(type(root), nn.Module)
-        root = unwrap(get_attribute(root, step) if is_attribute else children_of(root).get(step, MISSING))
-        if root is MISSING or type(root) is Unknown:
-            return MISSING
-    return root
-
-
-def _is_followed(thing: Any) -> bool:
-    kind = type(thing)
-    if issubclass(kind, Tensor):
-        return not issubclass(kind, nn.Parameter)
-    if kind in (FunctionType, MethodType, partial, CellType, ContextVar) or container_of(kind):
-        return True
-    return issubclass(kind, (tuple, nn.Module)) or is_plain_class(kind) or _state_of(thing) is not None
-
-
-@by_class
-def is_plain_class(kind: type) -> bool:
-    """Whether its instances are only their attributes. A logger is not, nor is any of PyTorch's machinery."""
-    package = package_of(kind)
-    is_ours = package.partition(".")[0] in _OURS and not package.startswith("torch.distributions")
-    is_machinery = is_ours or is_standard(package) or issubclass(kind, (Tensor, type, ModuleType, *_GENERATORS))
-    return kind in (SimpleNamespace, Namespace, _Globals) or (is_written_in_python(kind) and not is_machinery)
-
-
-def is_the_job_s(thing: FunctionType | type | ModuleType) -> bool:
-    """Or a library's, apart from PyTorch, NumPy and Python's own."""
-    package = package_of(thing)
-    return not (package.partition(".")[0] in _OURS or is_standard(package))
-
-
-def _state_of(thing: Any) -> object:
-    """Of what changes without a change of its attributes. None for any other object."""
-    kind = type(thing)
-    if kind is torch.Generator:
-        return None if thing is torch.default_generator else thing.get_state().numpy().tobytes()
-    if kind is numpy.ndarray:
-        return thing.tobytes() if thing.nbytes <= _LARGEST_ARRAY else None
-    if kind is numpy.random.Generator:
-        return repr(thing.bit_generator.state)
-    if kind is numpy.random.RandomState:
-        return None if thing is numpy.random.rand.__self__ else repr(thing.get_state()[2:])  # type: ignore[attr-defined]
-    if kind is random.Random:
-        return None if thing is random.seed.__self__ else thing.getstate()  # type: ignore[attr-defined]
-    if kind is count:
-        return repr(thing)
-    return thing.__length_hint__() if kind in _ITERATORS else None
-
-
-def code_of(things: Iterable[Any], kinds: Iterable[type] = ()) -> list[FunctionType]:
-    """The job's functions that a call of these things may run, as far as names tell.
-
-    The methods of the `kinds` count too if one of the functions names them, but not their `forward`.
-    """
-    things = list(things)
-    own = [base for kind in dict.fromkeys(map(type, things)) for base in kind.__mro__]
-    others = [base for kind in dict.fromkeys(kinds) for base in kind.__mro__]
-    methods: dict[str, list[Any]] = {}
-    for base in filter(is_the_job_s, dict.fromkeys(own + others)):
-        for name, value in vars(base).items():
-            if name != "__init__" and (base in own or name not in ("forward", "__call__")):
-                methods.setdefault(name, []).append(value)
-    due = [*things, *methods.pop("forward", ()), *methods.pop("__call__", ())]
-    found: dict[FunctionType, None] = {}
-    for function in map(_function_in, due):
-        if function and function not in found:
-            found[function], names = None, names_in(function.__code__)
-            due += [method for name in sorted(names.attributes) for method in methods.pop(name, ())]
-            due += [function.__globals__.get(name) for name in sorted(names.globals)]
-            due += [attributes_of(cell).get("cell_contents") for cell in function.__closure__ or ()]
-    return list(found)
-
-
-def _function_in(thing: Any) -> FunctionType | None:
-    for _ in range(_DEEPEST):
-        kind = type(thing)
-        if kind is FunctionType and is_the_job_s(thing):
-            return thing  # type: ignore[no-any-return]
-        if kind is FunctionType:
-            thing = vars(thing).get("__wrapped__")
-        elif kind in (MethodType, staticmethod, classmethod):
-            thing = thing.__func__
-        elif kind in (partial, property):
-            thing = thing.func if kind is partial else thing.fget
-        else:
-            break
-    return None

@@ -18,11 +18,14 @@ from torch import Tensor, nn
 
 from unbroken.cutting.backward_reads import BackwardReads
 from unbroken.cutting.calls import Anatomy, Call, Observer
-from unbroken.cutting.changes import OTHER_WAY, PassState, State
+from unbroken.cutting.changes import OTHER_WAY, Changes
 from unbroken.cutting.generators import Marks, set_state
+from unbroken.cutting.older_cuts import OlderCuts, is_of_an_older_run
 from unbroken.cutting.outline import Outline
 from unbroken.cutting.passing import has_branched, new_losses, reachable
 from unbroken.cutting.shell import Reached, cannot_cut, line_in, raising_again, refusal, remembered
+from unbroken.cutting.state import State
+from unbroken.cutting.undoing import Journal
 from unbroken.cutting.values import CannotMimic, Sources, hashes_of, names_for, tensors_in, tensors_within, whole_of
 from unbroken.errors import UnbrokenError
 from unbroken.numerics.digests import digest
@@ -91,10 +94,12 @@ class Replay(Observer):
         """How many entries of the log have been used."""
         self._received: Mapping[str, Tensor] = {}
         self._passed: Passed | None = None
-        self._state = PassState(state, outline, index, self.values)
+        self._state, self._journal = state, Journal(state, outline, self._is_last)
+        self._changes: Changes
         self._refusal = partial(refusal, anatomy.model)
         self._misuse = partial(self._refusal, _UNSEEN_USE)
         self._backward_reads = BackwardReads(state.reach.finder())
+        self._older: OlderCuts | None = None
         self._marks: Marks | None = None
         self._has_begun = False
         """Whether this layer has made a call."""
@@ -118,17 +123,25 @@ class Replay(Observer):
         return self._finish(args, kwargs)
 
     def _finish(self, args: Sequence[Any], kwargs: Mapping[str, Any]) -> Any:
-        with raising_again():
-            try:
-                with suppress(Reached):
-                    output = self.run_model(args, kwargs)
-                    if self._passed is None:
-                        return self._at_the_end(output)
-            finally:
-                self._state.end()
+        if is_of_an_older_run():
+            self._older = OlderCuts(self.anatomy.model, self._outline, self._index, self._received)
+        with raising_again(), suppress(Reached):
+            return self.run_model(args, kwargs)
+        return self._passed
+
+    def call_model(self, /, *args: Any, **kwargs: Any) -> Any:
+        with self._unseen():
+            self._journal.begin()
+            self._changes = Changes(self._state, self._journal, self._outline, self._index, self.values)
+        try:
+            output = self.anatomy.model(*args, **kwargs)
+            with self._unseen():
+                return self._passed or self._at_the_end(output)
+        finally:
+            with self._unseen():
+                self._journal.end()
                 if self._marks:
                     self._marks.end()
-        return self._passed
 
     def _at_the_end(self, output: Any) -> Any:
         if self._answered < len(self._log):
@@ -136,6 +149,8 @@ class Replay(Observer):
         self._require(tensors_in(output))
         if self._is_last:
             self._backward_reads.check(self._refusal)
+            if self._older:
+                self._older.at_the_end(output, self._journal.has_put_something_back())
             return output
         return self._to_pass_on(tensors_within(output))
 
@@ -150,9 +165,10 @@ class Replay(Observer):
         layer, values, seen = self._outline.layers[self._index], self.values, self._outline.seen
         wanted = layer.passes_on if self.anatomy.is_training else layer.passes_on_in_eval
         with without_function_modes():
-            names = wanted.union(map(values.name_of, needed), self._state.kept, new_losses(values.by_name, seen))
+            names = wanted.union(map(values.name_of, needed), self._changes.kept, new_losses(values.by_name, seen))
         if self._is_open():
-            names |= reachable(values, self._state.reach_now(), names, seen)
+            self._journal.note_forward_s_changes()
+            names |= reachable(values, self._state.reach, names, seen)
         names -= values.absent
         return Passed(tuple(self._log), {name: tensor for name, tensor in values.by_name.items() if name in names})
 
@@ -176,11 +192,15 @@ class Replay(Observer):
         if self._marks:
             self._marks.before_call(self._index)
         self._require(call.operands, weights)
+        if self._older:
+            self._older.before_call(
+                call, call.is_unit and not self._is_last and self._journal.has_a_new_setting(call.name)
+            )
         self._has_begun = True
         call.begin()
         if not call.runs_the_job_s_code:
             return self._make_own(call, key)
-        with self._state.shown():
+        with self._journal.hidden.shown():
             return self._make_own(call, key)
 
     def on_constant(self, operands: Sequence[Tensor]) -> None:
@@ -196,8 +216,8 @@ class Replay(Observer):
             if self.anatomy.is_training and not (type(result) is Tensor and result.requires_grad):
                 call.outcome(result, key, self.values)
             return result
-        effects = self._state.before_call(call.args, call.kwargs) if call.runs_the_job_s_code else None
-        entry = [call.name, self._layer, call.numbers(), self._state.prepared_for(call.name) if effects else []]
+        effects = self._changes.before_call(call.args, call.kwargs) if call.runs_the_job_s_code else None
+        entry = [call.name, self._layer, call.numbers(), self._journal.prepared_for(call.name) if effects else []]
         try:
             result = self._make(call, key, call.args, call.kwargs)
         except Exception as error:  # `forward` may catch it, and must then do so in later layers too.
@@ -210,8 +230,10 @@ class Replay(Observer):
         entry += call.outcome(result, key, self.values)
         if effects:
             effects.carry_arguments(key, call.name, self.values, call.operands)
-            self._state.after_call(effects, call.name, key, call.operands, self._is_open())
-            self._state.keep_small_tensors(call.name)
+            self._changes.after_call(effects, call.name, key, call.operands, self._is_open())
+            self._changes.keep_small_tensors(call.name)
+            if self._older:
+                self._older.after_call(call, effects.operations)
         self._add_to_log([*entry, effects.operations if effects else []])
         return result
 
@@ -231,20 +253,22 @@ class Replay(Observer):
             kind = getattr(sys.modules.get(outcome[0]), outcome[1], RuntimeError)
             raise kind.__new__(kind, "An earlier layer has raised this.")
         changed, form, states, operations = outcome
+        if self._older:
+            self._older.answered(call)
         if self._is_last:
             self._backward_reads.note(self._layer, call)
         if call.is_unit:
-            self._state.refuse_what_was_meant_to_stay(name, prepared)
+            self._journal.refuse_what_was_meant_to_stay(name, prepared)
         for generator, state in zip(call.generators(), states, strict=True):
             set_state(generator, state)
         for number in changed:
             self._take_change(whole_of(call.operands[number]), f"{key}/argument {number}")
-        find = partial(self._state.find, args=call.args, kwargs=call.kwargs)
+        find = partial(self._changes.find, args=call.args, kwargs=call.kwargs)
         sources = Sources(call.operands, self._received.get, find, self._misuse)
         result = self._mimic(form, key, sources, f"{name} gives")
         if call.runs_the_job_s_code:
-            self._state.apply(operations, name, key, sources, self._take_change)
-            self._state.keep_small_tensors(name)
+            self._changes.apply(operations, name, key, sources, self._take_change)
+            self._changes.keep_small_tensors(name)
         return result
 
     def _enter_the_next_call_s_layer(self) -> None:

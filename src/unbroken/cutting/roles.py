@@ -3,20 +3,28 @@
 from collections.abc import Callable, Iterator, Mapping, Sequence, Set
 from contextlib import contextmanager
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, cast
 
 import msgspec
 import numpy
 from torch import Tensor, nn
 
-from unbroken.cutting.changes import Effects, State, is_saved, is_shared, key_of_place, name_of, path_of, tensors_added
+from unbroken.cutting.effects import Effects, key_of_place
+from unbroken.cutting.objects import (
+    Path,
+    is_fraction,
+    name_of,
+    path_of,
+)
 from unbroken.cutting.outline import Outline, Role
-from unbroken.cutting.reach import Change, Path, is_fraction
+from unbroken.cutting.reach import GLOBALS, Change
+from unbroken.cutting.state import State, is_saved, is_shared, tensors_added
 from unbroken.cutting.values import FEW_ELEMENTS, Values, names_for
+from unbroken.numerics.state import SCALARS
 from unbroken.numerics.update.contents import is_same
 from unbroken.torch_private import without_modes
 
-_BY_STRENGTH = [Role.CACHE, Role.HIDDEN, Role.VARIABLE, Role.READ]
+_BY_STRENGTH = [Role.CACHE, Role.HIDDEN, Role.NUMBER, Role.VARIABLE, Role.READ]
 
 
 @dataclass
@@ -43,6 +51,7 @@ class TrialState:
         self._places: dict[str, dict[Path, None]] = {}
         self._reads: set[tuple[int, str]] = set()
         """Of attributes outside the calls: the `id` of the module, and the name."""
+        self._resets: set[str] = set()
         self._journal: dict[object, Change] = {}
         """From the first old value to the last new one."""
 
@@ -53,11 +62,18 @@ class TrialState:
                 self._reads.add((id(module), name))
             return object.__getattribute__(module, name)
 
-        nn.Module.__getattribute__ = read  # type: ignore[method-assign,assignment]
+        def assign(module: nn.Module, name: str, value: Any) -> None:
+            if not is_in_a_call() and (node := self._at_start(module)):
+                self._resets.add(name_of((*node.path, name)))
+            usual(module, name, value)
+
+        usual, base = nn.Module.__setattr__, cast(Any, nn.Module)
+        base.__getattribute__, base.__setattr__ = read, assign
         try:
             yield
         finally:
-            del nn.Module.__getattribute__
+            base.__setattr__ = usual
+            del base.__getattribute__
         self._changes()
 
     def _changes(self) -> list[Change]:
@@ -92,7 +108,13 @@ class TrialState:
             if module := _module_of(change):
                 found.attribute = id(module), change.place[-1]
             if tensors:
-                effects.carry(change, unit, names_for(f"{key}/{key_of_place(change)}"), self._values, operands)
+                effects.carry(
+                    change,
+                    unit,
+                    names_for(f"{key}/{key_of_place(change.node.path, change.name)}"),
+                    self._values,
+                    operands,
+                )
                 found.values.update(filter(None, map(self._values.name_of, tensors)))
                 found.own_values |= found.values - results
         roles = (self._found[name_of(one.place)].role for one in changes)
@@ -109,10 +131,14 @@ class TrialState:
         if not is_direct and is_beside_a_constant and not variables:
             return Role.CACHE
         has_gradient, is_named = any(one.grad_fn for one in tensors), self._state.is_named(change.place)
-        if not (is_direct or change.is_global) and is_named:  # No read of a plain object's attribute can be seen.
-            is_a_setting = not any(type(one) is int or is_fraction(one) for one in change.added()) and not tensors
-            if has_gradient or (is_a_setting and change.name is not None):
-                return Role.READ
+        is_for_others = self._is_shared(change, unit) and not (change.is_global or is_beside_a_constant)
+        is_unseen = is_named and not (is_direct or change.is_global)  # No read of a plain object's attribute shows.
+        if has_gradient and is_unseen:
+            return Role.READ
+        if change.name is not None and type(change.new) in SCALARS:
+            if type(change.new) is int or is_fraction(change.new):
+                return Role.NUMBER if is_for_others else Role.HIDDEN
+            return Role.READ if is_for_others or is_unseen else Role.HIDDEN
         is_small = all(one.numel() <= FEW_ELEMENTS for one in tensors)
         is_a_weight = change.name == "weight" and is_direct  # As `weight_norm` and pruning compute it in each pass.
         may_be_wanted = is_small or ((is_named or self._is_shared(change, unit)) and not is_a_weight)
@@ -128,15 +154,16 @@ class TrialState:
         for name, found in self._found.items():
             is_used = found.own_values & used or found.values & used_within_calls
             role = Role.READ if is_used or found.attribute in self._reads else found.role
+            if role is Role.NUMBER and sum(name in map(name_of, own) for own in self._places.values()) > 1:
+                role = Role.HIDDEN  # Each block adds to it, as to a meter.
             roles[name] = max(role, roles.get(name, role), key=_BY_STRENGTH.index)
         places = dict(outline.places)
         for unit, own in self._places.items():
-            places[unit] = tuple(one for one in dict.fromkeys((*places.get(unit, ()), *own)) if one[0] != "(globals)")
-        lasting = {name_of(one.place) for one in self._journal.values() if not is_same(one.old, one.new)}
+            places[unit] = tuple(one for one in dict.fromkeys((*places.get(unit, ()), *own)) if one[0] != GLOBALS)
+        changed = {name_of(one.place) for one in self._journal.values() if not is_same(one.old, one.new)}
         reads = outline.reads.union(name for _, name in self._reads)
-        return msgspec.structs.replace(
-            outline, places=places, roles=roles, lasting=outline.lasting | lasting, reads=reads
-        )
+        resets, lasting = outline.resets | self._resets, outline.lasting | changed
+        return msgspec.structs.replace(outline, places=places, roles=roles, lasting=lasting, reads=reads, resets=resets)
 
 
 def _module_of(change: Change) -> nn.Module | None:

@@ -35,7 +35,11 @@ class Reached(BaseException):
 
 
 def run_forward(
-    model: nn.Module, units: Mapping[str, nn.Module], answer: Answer, args: Sequence[Any], kwargs: Mapping[str, Any]
+    model: Callable[..., Any],
+    units: Mapping[str, nn.Module],
+    answer: Answer,
+    args: Sequence[Any],
+    kwargs: Mapping[str, Any],
 ) -> Any:
     """Calls `answer` in the place of each of the `units`, and of their hooks. It may call that unit itself."""
 

@@ -14,7 +14,7 @@ import torch
 from torch import Tensor, nn
 
 from unbroken.cutting.calls import Anatomy, Call, Observer, values_read_by
-from unbroken.cutting.generators import OWN_RANDOMNESS, global_generators, state_of
+from unbroken.cutting.generators import OWN_RANDOMNESS, other_generators, state_of
 from unbroken.cutting.hollow import Hollow
 from unbroken.cutting.outline import Layer, Outline
 from unbroken.cutting.piece import model_arguments
@@ -86,7 +86,7 @@ class Trial(Observer):
         """Ends `calls` with one that stands for the model's output."""
         args, kwargs = model_arguments(self.anatomy.model, inputs)
         self.values.describe((args, kwargs), names_for(INPUT), ())
-        self._generators, self._first_inputs, asked = global_generators(), hash_of_inputs(args, kwargs), times_asked()
+        self._generators, self._first_inputs, asked = other_generators(), hash_of_inputs(args, kwargs), times_asked()
         hooks = torch.autograd.graph.saved_tensors_hooks(self._save, self._load)
         with hooks, self._state.watching(lambda: self._is_in_a_call):
             output = self.run_model(args, kwargs)
@@ -134,7 +134,7 @@ class Trial(Observer):
         try:
             result = call.function(*call.args, **call.kwargs)
         finally:
-            self._current, self._generators = None, global_generators()
+            self._current, self._generators = None, other_generators()
             self._asked_in_calls += times_asked() - asked
             self._has_used_chance |= generator != state_of(torch.default_generator)
         with without_modes():
@@ -158,7 +158,7 @@ class Trial(Observer):
             self._constants |= paths - self.anatomy.written
 
     def _begin(self, name: str, line: str, is_unit: bool, block: str | None) -> Seen:
-        seen = Seen(name, line, is_unit, block, set(), self._constants, self._generators != global_generators())
+        seen = Seen(name, line, is_unit, block, set(), self._constants, self._generators != other_generators())
         self._constants = set()
         self.calls.append(seen)
         return seen

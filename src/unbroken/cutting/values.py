@@ -16,7 +16,12 @@ import torch
 from torch import Tensor, nn
 from torch.utils.hooks import RemovableHandle
 
-from unbroken.cutting.reach import MISSING, Node, Path, Reach, is_plain_class
+from unbroken.cutting.objects import (
+    MISSING,
+    Path,
+    is_plain_class,
+)
+from unbroken.cutting.reach import Finder, Reach
 from unbroken.cutting.shell import stand_in
 from unbroken.cutting.unknown import Unknown
 from unbroken.device.host import tensor_digest
@@ -62,7 +67,7 @@ def tensors_in(value: Any) -> list[Tensor]:
     return found
 
 
-def tensors_within(value: Any, known: Callable[[Any], Node | None] = lambda _: None) -> list[Tensor]:
+def tensors_within(value: Any, known: Finder = lambda _: None) -> list[Tensor]:
     """Also those in objects of any class, but not within one that is `known`."""
     if type(value) in SCALARS or type(value) is Unknown:
         return []

@@ -1,0 +1,69 @@
+"""Writes the changes that a call has made as operations for the log. changes.py makes them again in later layers."""
+
+from collections.abc import Iterator, Mapping, Sequence
+from functools import partial
+from typing import Any
+
+import torch
+from torch import Tensor
+
+from unbroken.cutting.generators import state_of
+from unbroken.cutting.objects import (
+    MISSING,
+    Path,
+    name_of,
+)
+from unbroken.cutting.reach import ARGUMENTS, Change, Node, Reach
+from unbroken.cutting.shell import refusal
+from unbroken.cutting.state import State
+from unbroken.cutting.values import Values, names_for, whole_of
+
+GIVEN = "given"
+"""Part of the name of each value that a call leaves in its arguments."""
+
+
+class Effects:
+    """One call's changes, for its entry in the log. Make it before the call."""
+
+    def __init__(self, state: State, args: Sequence[Any], kwargs: Mapping[str, Any]) -> None:
+        self._state, self._arguments = state, (tuple(args), dict(kwargs))
+        self._given = Reach({(ARGUMENTS,): self._arguments}, without=state.reach.finder())
+        self._in_arguments, self.in_model = self._given.finder(), state.reach.finder()
+        self.operations: list[Any] = []
+
+    def references(self, thing: Any, is_last_resort: bool) -> Path | None:
+        """For `Values.describe`. A container of the model's is described by what it holds."""
+        node = self._in_arguments(thing) or (self.in_model(thing) if is_last_resort else None)
+        return node.path if node and not isinstance(thing, tuple) else None
+
+    def carry_arguments(self, key: str, name: str, values: Values, operands: Sequence[Tensor]) -> None:
+        names = names_for(f"{key}/{GIVEN}")
+        for change in self._given.changes():
+            if not any(change.node.thing is one for one in operands):
+                self.carry(change, name, names, values, operands)
+
+    def carry(self, change: Change, unit: str, names: Iterator[str], values: Values, operands: Any) -> None:
+        thing, describe = change.node.thing, partial(values.describe, names=names, operands=operands)
+        if change.name is not None:
+            operation = ["delete"] if change.new is MISSING else ["set", describe(change.new)]
+        elif not change.is_in_place:
+            operation = ["fill", describe(list(change.new))]
+        elif isinstance(thing, torch.Generator):
+            operation = ["seed", state_of(thing)]
+        elif not isinstance(thing, Tensor):
+            reason = f"{unit} changes an object of type {type(thing).__name__} that other layers use too"
+            raise refusal(self._state.model, f"{reason}. Use a tensor or a `torch.Generator`, or return the value")
+        elif values.name_of(thing) is None:
+            values.add(next(names), whole_of(thing))
+            operation = ["write"]
+        else:
+            return
+        self.operations.append([change.node.path, change.name, name_of(change.place), *operation])
+
+    def hide(self, node: Node, name: str) -> None:
+        self.operations.append([node.path, name, name_of((*node.path, name)), "hide"])
+
+
+def key_of_place(path: Sequence[str], name: str | None) -> str:
+    """Part of the name of each value that a call leaves in the model."""
+    return name_of((*path, *filter(None, [name])))
