@@ -7,6 +7,7 @@ Severity: wrong answer. Status: fixed.
 - A matrix that was computed with `conj()` had other values, and a batch norm that the builder had calibrated kept the statistics 0 and 1.
 - A causal mask from `lru_cache` was all zeros in the second build of a process, so the model saw the future.
 - A frozen backbone that the builder had put in eval mode trained with dropout, if the root was in eval mode too, as after `from_pretrained`.
+- `get_peft_model(from_pretrained(...))` trained with all dropout off, since only its wrapper was in training mode.
 - Loudly: a subclass of `nn.Parameter` crashed the builder. A builder's own default type was lost.
 
 **Found by.** Independent testers, models.
@@ -15,7 +16,7 @@ Severity: wrong answer. Status: fixed.
 with a stand-in, whoever else held the object. The modes were kept only under a root in training mode. No check compared any of this with a real build.
 
 **Fix.** The tape defers only [listed operations](../untouched-module.md#the-tape), on plain tensors. Every tensor but a parameter gets a new object.
-If the builder sets the mode of any part, all modes stay as they were built. [The comparison](../untouched-module.md) checks values and modes before step 1.
+The modes that the job's own code sets stay, and what only `from_pretrained` has left in eval mode trains. [The comparison](../untouched-module.md) checks values and modes before step 1.
 
 **Cost.** An operation that is not listed runs in every build. A stored run keeps its modes. One with other initial values exits 2, and names the fork.
 

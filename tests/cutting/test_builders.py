@@ -2,7 +2,8 @@
 
 import dataclasses
 from collections.abc import Callable
-from functools import lru_cache
+from functools import lru_cache, partial
+from pathlib import Path
 
 import pytest
 import torch
@@ -14,6 +15,7 @@ from tests.cutting.test_untouched_module import compared
 from tests.jobs import modules
 from tests.jobs.modules import WIDTH, Base, Block
 from tests.support import inprocess
+from unbroken.cutting.building import build_plainly
 from unbroken.device.arithmetic import LAST_UNCOMPARED
 from unbroken.job import Job
 from unbroken.numerics.revision import with_revision
@@ -138,6 +140,27 @@ def has_dropout(job: Job) -> bool:
 
 def test_a_model_that_is_only_loaded_in_eval_mode_is_put_in_training_mode() -> None:
     assert has_dropout(job_with(lambda: Dropping().eval()))
+
+
+def test_a_mode_that_a_library_copies_is_not_the_builder_s() -> None:
+    def build() -> nn.Module:
+        model = Dropping().eval()
+        nn.utils.parametrizations.weight_norm(model.head)
+        return model
+
+    assert has_dropout(job_with(build))
+
+
+def test_what_is_trained_within_a_wrapper_leaves_the_eval_mode_of_from_pretrained(tmp_path: Path) -> None:
+    peft, tiny = pytest.importorskip("peft"), pytest.importorskip("tests.integrations.tiny_models")
+    load = partial(type(tiny.save_model("llama", tmp_path, depth=1)).from_pretrained, tmp_path)
+
+    def build() -> nn.Module:
+        parts = {"student": peft.get_peft_model(load(), peft.LoraConfig()), "teacher": load().requires_grad_(False)}
+        return nn.ModuleDict(parts | {"set by the job": load().eval()})
+
+    model = build_plainly(job_with(build), calls_init_weights=False)
+    assert [{module.training for module in part.modules()} for part in model.values()] == [{True}, {False}, {False}]
 
 
 def test_a_stored_run_keeps_its_modes() -> None:

@@ -1,7 +1,7 @@
 """Cuts a model into layers, each of which runs the model's own `forward` with only its own weights.
 
     shell.py                 runs `forward` for one layer. The rest is for a job's `model`:
-    building.py              calls the builder, and readies the module as a plain loop would
+    building.py, modes.py    call the builder, and ready the module as a plain loop would
     older_builds.py          keeps a stored run's choice about `init_weights`
     deferrable.py            lists the operations that may wait until a weight is needed
     hollow.py, deferred.py   build the model without memory, and give one layer's weights their initial values

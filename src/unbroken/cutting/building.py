@@ -2,14 +2,13 @@
 
 import inspect
 from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, contextmanager, nullcontext
-from functools import wraps
+from contextlib import AbstractContextManager, nullcontext
 from types import MethodType
-from typing import Any
 
 import torch
 from torch import Tensor, nn
 
+from unbroken.cutting.modes import ModeCalls, begin_training, noting_modes
 from unbroken.cutting.shell import Place
 from unbroken.device.arithmetic import LAST_UNCOMPARED
 from unbroken.device.interface import default_device
@@ -61,7 +60,7 @@ def init_weights_of(model: nn.Module) -> MethodType | None:
 def build(job: Job, needs_init_weights: Callable[[nn.Module], bool]) -> nn.Module:
     """The module has the modes in which it will train."""
     assert job.model is not None
-    with _noting_modes() as given_a_mode:
+    with noting_modes() as mode_calls:
         model = job.model()
     if not isinstance(model, nn.Module):
         raise Refused(f"The builder of `model` returned {type(model).__name__}, not an nn.Module.")
@@ -81,56 +80,9 @@ def build(job: Job, needs_init_weights: Callable[[nn.Module], bool]) -> nn.Modul
     if calls_init_weights:
         with torch.no_grad():
             model.init_weights()  # type: ignore[operator]
-    # `from_pretrained` leaves a model in eval mode, and a plain loop then calls `train`. But that call would undo the
-    # modes that the builder has given to parts of the model.
-    has_own_modes = job_revision(job) > LAST_UNCOMPARED and not given_a_mode.isdisjoint(_parts_of(model))
-    if model.training or not has_own_modes:
-        _begin_training(model)
+    # A stored run keeps the modes that it had when no call was noted.
+    begin_training(model, mode_calls if job_revision(job) > LAST_UNCOMPARED else ModeCalls())
     return model
-
-
-def _parts_of(model: nn.Module) -> Iterator[int]:
-    return (id(module) for module in model.modules() if module is not model)
-
-
-@contextmanager
-def _noting_modes() -> Iterator[set[int]]:
-    """Collects the `id` of each module on which the builder itself calls `train` or `eval`."""
-    called: set[int] = set()
-    alive: list[nn.Module] = []  # So that no later module gets the same `id`.
-    depth = 0
-
-    def noting(method: Callable[..., Any]) -> Callable[..., Any]:
-        @wraps(method)
-        def call(module: nn.Module, *args: Any, **kwargs: Any) -> Any:
-            nonlocal depth
-            if depth == 0:
-                called.add(id(module))
-                alive.append(module)
-            depth += 1
-            try:
-                return method(module, *args, **kwargs)
-            finally:
-                depth -= 1
-
-        return call
-
-    usual = {name: getattr(nn.Module, name) for name in ("train", "eval")}
-    for name, method in usual.items():
-        setattr(nn.Module, name, noting(method))
-    try:
-        yield called
-    finally:
-        for name, method in usual.items():
-            setattr(nn.Module, name, method)
-
-
-def _begin_training(model: nn.Module) -> None:
-    """Calls any override of `train`. What the builder has left in eval mode stays so."""
-    in_eval_mode = [module for module in model.modules() if model.training and not module.training]
-    model.train()
-    for module in in_eval_mode:
-        module.training = False
 
 
 def _leave_meta(model: nn.Module) -> None:
