@@ -179,3 +179,13 @@ def test_a_stop_is_reported_as_saved_although_a_poll_finds_its_checkpoint_first(
     script.until(lambda: script.leader.machine.log.saved)
     heal()
     _expect_a_saved_stop(script, workers)
+
+
+def test_a_first_layout_that_is_given_up_before_any_step_is_no_restore(seed: int) -> None:
+    script = Script(scenario((0, 1, 1, 1), Shape(4, False, 6), LayoutConfig(1, 1, "1f1b")), seed)
+    script.until_command(m.Assign)
+    script.declare("kill_host")
+    script.until(lambda: all(worker.protocol.layout for worker in script.run.workers.values()))
+    script.run.hosts[-1].kill()
+    script.until_event(events.Stepped, step=2)
+    assert not script.events(events.Restored)

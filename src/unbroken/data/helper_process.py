@@ -19,8 +19,17 @@ sockets: set[str] = set()
 class Channel:
     """Carries MessagePack. A bare `Connection` would pickle its messages."""
 
-    def __init__(self, connection: Connection) -> None:
-        self._connection = connection
+    def __init__(self, connection: Connection, helper: "subprocess.Popen[bytes] | None" = None) -> None:
+        self._connection, self._helper = connection, helper
+
+    def fileno(self) -> int:
+        return self._connection.fileno()
+
+    def end_helper(self) -> None:
+        """A helper that hangs or is frozen would not notice that the connection has closed."""
+        self._connection.close()
+        if self._helper:
+            self._helper.kill()
 
     def send(self, message: object) -> None:
         self._connection.send_bytes(msgspec.msgpack.encode(message))
@@ -36,7 +45,7 @@ def start_helper(module: str) -> Channel:
         command = [sys.executable, "-P", "-m", module, str(theirs.fileno())]
         process = subprocess.Popen(command, stdin=subprocess.DEVNULL, pass_fds=[theirs.fileno()])
     _started[:] = [*(one for one in _started if one.poll() is None), process]
-    return Channel(ours)
+    return Channel(ours, process)
 
 
 def connection_to_parent(name: str) -> Channel:

@@ -36,6 +36,7 @@ from unbroken.comm.sockets import Connection, Keys, Network
 from unbroken.comm.spot_checks import SpotCheckResult
 from unbroken.comm.system import REAL_SYSTEM, Inbox, do_nothing, hurry_sockets
 from unbroken.comm.transport import Transport
+from unbroken.data.s3_objects import read_deadline
 from unbroken.data.watch import DataWatch
 from unbroken.device.interface import default_device
 from unbroken.errors import vital
@@ -145,6 +146,7 @@ def work(
     REAL_SYSTEM.start("network", thread.run)
 
     def train() -> None:
+        read_deadline.set(deadline)
         try:
             training.run(trainer, protocol, inbox)
         except RuntimeError as error:

@@ -1,8 +1,9 @@
 """The process that answers the requests of data/s3_objects.py.
 
-Each answer is a result, an error, and whether that may pass.
+Each answer is a result, an error, whether that may pass, and the seconds that it has taken.
 """
 
+import time
 from contextlib import suppress
 from functools import cache
 
@@ -18,12 +19,13 @@ def main() -> None:
     with suppress(EOFError, ConnectionError):
         while True:
             kind, *arguments = parent.receive()
+            began = time.monotonic()
             try:
                 answer: object = _matching(*arguments) if kind == "matching" else _read(*arguments)
             except (StoreError, Refused) as error:
-                parent.send((None, str(error), not isinstance(error, Denied | Refused)))
+                parent.send((None, str(error), not isinstance(error, Denied | Refused), 0.0))
             else:
-                parent.send((answer, "", False))
+                parent.send((answer, "", False, time.monotonic() - began))
 
 
 def _matching(pattern: str) -> list[tuple[str, int, str]]:
