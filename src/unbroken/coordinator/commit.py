@@ -739,7 +739,8 @@ class CommitProtocol:
 
     def _put_in_force(self, command: m.Assign, state: m.StateHashes) -> None:
         layout, previous, out = command.layout, self.balancer.layout, self.out
-        if (restored := self.recovery.restore.finish(command.step)) and (command.step or previous or self.log.reached):
+        has_begun = command.step or self.laid_out or self.log.reached  # `previous` may never have been in force.
+        if (restored := self.recovery.restore.finish(command.step)) and has_begun:
             out.emit(restored)
             self._last_good_step.restored_in = command.seq.generation
         self.state, self.balancer.layout, self.round.members = state, layout, set(layout.workers)
