@@ -211,6 +211,11 @@ def test_a_hook_of_the_model_that_converts_a_weight_is_never_passed_over(forks: 
     torch.testing.assert_close(model.state_dict(), loop.model.state_dict())
 
 
+def test_a_cache_that_only_loading_fills_is_refused(forks: Forks, sources: dict[str, str], tmp_path: Path) -> None:
+    refused = begin(forks, sources["import"], tmp_path, status=2, change="cache")
+    assert "sets something in layer 0" in refused.errors and not (tmp_path / "run.json").exists()
+
+
 def test_a_hook_that_leaves_the_entries_alone_is_fine(sources: dict[str, str]) -> None:
     folder = sources["import"].rpartition("@")[0]
     assert matched(folder, change="idle hook") == matched(folder)

@@ -63,6 +63,9 @@ class Block(nn.Module):
     def __init__(self, change: str) -> None:
         super().__init__()
         self.linear, self.trained = nn.Linear(WIDTH, WIDTH), Trained("trained", change, 0.23)
+        if change == "cache":
+            self.register_buffer("gain", torch.ones(WIDTH), persistent=False)
+            self.register_load_state_dict_post_hook(lambda block, _: setattr(block, "gain", block.linear.bias.detach()))
         change = change.removeprefix("extra:") if change.startswith("extra:") else ""
         dtype = {"narrow": torch.bfloat16, "widen": torch.float64}.get(change, torch.float32)
         shift = torch.full([3 if change == "reshape" else 2], 0.37, dtype=dtype)
@@ -70,7 +73,7 @@ class Block(nn.Module):
         self.spare = (SavedShift if change in ("add", "rename") else Shift)(torch.zeros(1))
 
     def forward(self, x: Tensor) -> Tensor:
-        return self.spare(self.extra(self.trained(self.linear(x)))).tanh()
+        return self.spare(self.extra(self.trained(self.linear(x)))).tanh() * getattr(self, "gain", 1)
 
 
 class Net(nn.Module):

@@ -9,14 +9,14 @@ from dataclasses import dataclass
 
 import msgspec
 import torch
-from torch import Tensor
+from torch import Tensor, nn
 
 from unbroken.agent.init_from import buffers, parts
 from unbroken.agent.init_from.adopting import replay_schedule
 from unbroken.agent.init_from.dcp.folder import step_of
 from unbroken.agent.init_from.dcp.matching import WEIGHTS_ONLY, Matching
 from unbroken.agent.init_from.dcp.reader import DcpReader
-from unbroken.agent.init_from.parent import refuse_if_beyond_the_end
+from unbroken.agent.init_from.parent import refusal, refuse_if_beyond_the_end
 from unbroken.agent.init_from.writing import job_key, write_part_shard
 from unbroken.checkpoint.origin import Origin
 from unbroken.checkpoint.records.run import read_run
@@ -24,8 +24,9 @@ from unbroken.checkpoint.shards import cut
 from unbroken.checkpoint.store import Store
 from unbroken.comm.settings import InitFrom
 from unbroken.numerics.digests import digest, model_hash
-from unbroken.numerics.model import Model, tie_names
+from unbroken.numerics.model import Model, empty_model, tie_names
 from unbroken.numerics.plain_state import Names, Optimized, first_state, optimized, plain_names_in
+from unbroken.preflight.definitions import describe_layer, exact_constants
 from unbroken.preflight.fingerprint import PreflightResult
 
 
@@ -96,8 +97,27 @@ class DcpImport:
         built, names_of = module.state_dict(), plain_names_in(module, layer)
         entries = {key: self._matching.entries[names_of(key)[0]] for key in built if names_of(key) in taken}
         saved = self._reader.read(entries)
+        as_built = _unsaved_values(module)
         with self.model.calls(f"load_state_dict of {self.model.name(layer)}", "at set-up"):
-            module.load_state_dict(saved, strict=False)
+            ignored = module.load_state_dict(saved, strict=False).unexpected_keys
+        if ignored:
+            raise refusal(self.flag, f"the job's model saves {names_of(ignored[0])[0]}, but does not load it.")
+        if _unsaved_values(module) != as_built:
+            self._refuse_if_derived(layer)
+
+    def _refuse_if_derived(self, layer: int) -> None:
+        """A hook may fill a cache from the loaded weights. Workers get the layer's state, and run no such hook."""
+        as_in_a_worker = empty_model(self.model.job)
+        as_in_a_worker.build(layer, at_start=True)
+        with torch.no_grad():
+            for name, layer_state in as_in_a_worker.layer_states.items():
+                layer_state.load_weights(self.model.layer_states[name].weights())
+        if _unsaved_values(as_in_a_worker.layers[layer]) != _unsaved_values(self.model.layers[layer]):
+            raise refusal(
+                self.flag,
+                f"`load_state_dict` sets something in {self.model.name(layer)} that is not in its `state_dict`, and "
+                "that no worker would have. Make that a persistent buffer, or compute it in `forward`.",
+            )
 
     def _load_optimizer_state(self, one: Optimized) -> None:
         if not (entries := self._matching.state_entries(one.stored)):
@@ -106,3 +126,7 @@ class DcpImport:
         for key, built in state.items():
             state[key] = built.copy_(torch.as_tensor(saved[key])) if isinstance(built, Tensor) else saved[key]
         one.optimizer.state[one.parameter] = state
+
+
+def _unsaved_values(layer: nn.Module) -> object:
+    return describe_layer(layer), exact_constants(layer)
