@@ -32,7 +32,7 @@ from unbroken.preflight.untouched.saved import saving_within
 from unbroken.preflight.untouched.sketches import Sketch, Sketches
 from unbroken.preflight.untouched.weights import SharedWeights, add_noise
 from unbroken.step_number import at_step
-from unbroken.torch_private import memory_id
+from unbroken.torch_private import memory_id, set_data
 
 _ALLOCATION_FAILED = ("can't allocate memory", "std::bad_alloc", "out of memory", "could not create a primitive")
 """PyTorch raises these as RuntimeError."""
@@ -194,7 +194,7 @@ class Whole(Side):
             if self._attempt.has_own_weights:
                 with new_memory.filled_with(0):  # As the tape fills what the builder leaves uninitialised.
                     module = build_plainly(self._model.job, self._outline.calls_init_weights)
-                self._module = module.to(self._model.device.torch_device)
+                self._module = _moved(module, self._model.device.torch_device)
             else:
                 hollow = self._pieces.hollow(self._outline)
                 self._fill(hollow, frozenset(hollow.tensors))
@@ -255,6 +255,14 @@ def _as_on_both_sides() -> Iterator[None]:
         torch.set_autocast_cache_enabled(False)
         stack.callback(collector.reset, collector.set(lambda buffer, values: None))
         yield
+
+
+def _moved(module: nn.Module, device: torch.device) -> nn.Module:
+    """For some kinds of device, `to` alone would make a new object for each use of a tied weight."""
+    for weight in module.parameters():
+        if type(weight) is nn.Parameter and weight.device.type != device.type:
+            set_data(weight, weight.detach().to(device))
+    return module.to(device)
 
 
 def _failure(error: Exception) -> Outcome:
