@@ -28,6 +28,7 @@ It refused none of their controls, and none of 56 ordinary modules, in float32 o
 
 **Wrong guesses.** Zeroing all new memory in every build, so that uninitialised weights agree, touches every page that the tape only pretends to allocate. The tape now zeroes the results of `empty` itself.
 And `requires_grad` cannot be compared for plain attributes: `weight_norm` keeps a computed weight in one.
+Of 20 odd builders, two more were refused at first. One kept a time in a tensor. One drew the order of its blocks, which differs once it draws as a plain call does, so a difference must now outlast new cuts.
 
 ## Cost
 

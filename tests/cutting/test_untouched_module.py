@@ -3,6 +3,7 @@
 import dataclasses
 import gc
 import itertools
+import time
 from collections.abc import Callable, Sequence
 from typing import Any
 
@@ -103,11 +104,37 @@ def test_other_initial_values_are_refused() -> None:
 
     def build() -> nn.Module:
         model = Base()
-        model.head.register_buffer("serial", torch.tensor(next(builds)))
+        model.head.serial = torch.full((2,), next(builds))
         return model
 
     with pytest.raises(Refused, match=r"the initial value of head\.serial differs"):
         compared(job_with(build))
+    assert compared(job_with(build, unchecked=["serial"])) == []
+
+
+def test_a_time_in_a_tensor_is_no_difference() -> None:
+    def build() -> nn.Module:
+        model = Base()
+        model.began = torch.tensor(time.monotonic(), dtype=torch.float64)
+        return model
+
+    assert compared(job_with(build)) == []
+
+
+def test_a_builder_may_draw_its_wiring() -> None:
+    class Shuffled(Base):
+        def __init__(self) -> None:
+            super().__init__()
+            self.order = torch.randperm(len(self.blocks)).tolist()
+
+        def body(self, x: Tensor) -> Tensor:
+            for index in self.order:
+                x = self.blocks[index](x)
+            return x
+
+    job = job_with(Shuffled)
+    assert find_outline(empty_model(job)).layers != find_outline(empty_model(job), draws_as_the_builder=True).layers
+    assert compared(job) == []
 
 
 def test_a_module_that_noise_breaks_is_compared_without_it() -> None:

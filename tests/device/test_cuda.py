@@ -258,3 +258,9 @@ def test_a_check_that_fails_on_the_gpu_is_not_skipped_in_silence(tmp_path: Path)
     job = JOBS / "gpu_faults.py", *sets(steps=1, fails_in_a_check=True)
     run = unbroken("reference", *job, *CUDA, "--dir", tmp_path, env=gpu.environment())
     assert "the comparison with a plain loop is skipped" in run.errors and "The GPU has failed" in run.errors
+
+
+def test_a_module_with_ties_and_dropout_passes_the_comparison_on_the_gpu(tmp_path: Path) -> None:
+    job = JOBS / "modules.py", *sets(name="nanogpt with dropout", steps=1)
+    run = unbroken("reference", *job, *CUDA, "--dir", tmp_path, env=gpu.environment())
+    assert "could not be compared" not in run.errors

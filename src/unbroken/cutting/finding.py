@@ -120,15 +120,15 @@ def with_layers(job: Job, outline: Outline | None) -> Job:
 
 
 @at_step(1)
-def find_outline(model: Model) -> Outline:
-    """Takes an empty model, whose job has no layers yet."""
+def find_outline(model: Model, draws_as_the_builder: bool = False) -> Outline:
+    """Takes an empty model, whose job has no layers yet. `draws_as_the_builder` is as for `Tape`."""
     # The builder may have compiled the blocks. And in the heap, the holes that blocks leave would add up to the model.
     with torch.compiler.set_stance("force_eager"), model.device.lasting_memory():
-        return _find_outline(model)
+        return _find_outline(model, Pieces(model.job, draws_as_the_builder))
 
 
-def _find_outline(model: Model) -> Outline:
-    job, pieces = model.job, Pieces(model.job)
+def _find_outline(model: Model, pieces: Pieces) -> Outline:
+    job = model.job
     with model.calls(f"{BUILDING} the model", "at set-up"):
         hollow, calls_init_weights = pieces.first_hollow()
     blocks = _find_blocks(hollow.model, job.blocks)

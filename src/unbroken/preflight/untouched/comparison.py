@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field, replace
 
 from unbroken.errors import Refused
@@ -50,13 +51,27 @@ def compare(run: Run, cases: Sequence[Case], weight_bytes: int, free_bytes: int)
         if not _lacks_memory([*whole, *chain]):
             if whole[0].error:
                 return [warning("the layers", whole[0].error)]
-            return [*_omissions(attempt), *_Verdict(run, attempt).warnings(whole, chain)]
+            return [*_omissions(attempt), *_confirmed_verdict(run, attempt, whole, chain)]
         if attempt.has_own_weights:
             attempt = replace(attempt, has_own_weights=False, room=attempt.room // 2)
         elif attempt.has_gradients:
             attempt = replace(attempt, has_gradients=False)
         else:
             return [warning("the layers", next(one.error for one in (*whole, *chain) if one.lacks_memory))]
+
+
+def _confirmed_verdict(run: Run, attempt: Attempt, whole: Sequence[Outcome], chain: Sequence[Outcome]) -> list[str]:
+    """A difference may come from cuts that were found for other draws. Only one that outlasts new cuts is refused."""
+    verdict = _Verdict(run, attempt)
+    try:
+        return list(verdict.warnings(whole, chain))
+    except Refused:
+        if attempt.has_own_weights:
+            (again,) = run([(Chain, replace(attempt, finds_cuts_again=True))])
+            if len(again) == len(whole):
+                with suppress(Refused):
+                    return list(verdict.warnings(whole, again))
+        raise
 
 
 def warning(what: str, reason: str) -> str:
@@ -97,7 +112,8 @@ class _Verdict:
                 raise Refused(
                     f"The builder of `model` gives another result when it builds one layer: {what} differs from that "
                     "of a plain call. The builder must return the same module in every call. Use the global random "
-                    "generators, keep no state between calls, or load that value from a file."
+                    "generators, keep no state between calls, or load that value from a file. If it is only for logs, "
+                    "name the attribute in the Job's `unchecked`."
                 )
         for number, case in enumerate(self.attempt.cases, 1):
             if number >= min(len(whole), len(chain)):

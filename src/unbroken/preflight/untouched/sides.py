@@ -16,10 +16,11 @@ from torch import Tensor, nn
 
 from unbroken.accumulating import collector
 from unbroken.cutting.building import build_plainly, places_of_tensors
-from unbroken.cutting.finding import Pieces
+from unbroken.cutting.finding import Pieces, find_outline
 from unbroken.cutting.hollow import Hollow
 from unbroken.cutting.outline import Outline
 from unbroken.cutting.piece import model_arguments
+from unbroken.cutting.shell import place
 from unbroken.device.host import tensor_digest
 from unbroken.errors import UnbrokenError
 from unbroken.numerics import new_memory
@@ -69,6 +70,8 @@ class Attempt:
     has_gradients: bool = True
     scale: float = 1.0
     """Of the loss in the backward pass. Another gives the same gradients, but rounds them differently."""
+    finds_cuts_again: bool = False
+    """With its own weights, the module has other draws than in the run. It may have drawn its wiring too."""
 
 
 class Outcome(msgspec.Struct, frozen=True):
@@ -146,7 +149,8 @@ class Side:
         first_paths = {id(one): path for path, one in reversed(tensors)}
         held = [(path, one) for path, one in tensors if paths is None or first_paths[id(one)] in paths]
         if self._attempt.has_own_weights:
-            self._built |= {f"the initial value of {path}": _hash_of(one) for path, one in held}
+            checked = [(path, one) for path, one in held if not self._may_be_for_logs(module, path, one)]
+            self._built |= {f"the initial value of {path}": _hash_of(one) for path, one in checked}
             modes = {path: "train" if one.training else "eval" for path, one in module.named_modules()}
             self._built |= {f"the mode of {path or 'the model'}": mode for path, mode in modes.items()}
         for path, tensor in {first_paths[id(one)]: one for _, one in held}.items():
@@ -158,6 +162,11 @@ class Side:
             is_shared = self._shared is not None and path in self._shared
             if self._attempt.has_noise and tensor.is_floating_point() and _is_plain(tensor) and not is_shared:
                 add_noise(path, tensor)
+
+    def _may_be_for_logs(self, module: nn.Module, path: str, tensor: Tensor) -> bool:
+        """Like a number in an attribute, such as a time, it counts only by its effect on the passes."""
+        owner, name = place(module, path)
+        return name in self._model.job.unchecked or (name in vars(owner) and tensor.numel() == 1)
 
     def _run(self, case: Case) -> Outcome:
         model, batch = self._model, case.load(self._model)
@@ -214,6 +223,8 @@ class Chain(Side):
 
     def _build(self) -> None:
         self._layers: list[nn.Module] = []
+        if self._attempt.finds_cuts_again:
+            self._outline = find_outline(self._model, draws_as_the_builder=True)
         for index, layer in enumerate(self._outline.layers):
             with self._building():
                 hollow = self._pieces.hollow(self._outline)
