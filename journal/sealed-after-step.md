@@ -9,6 +9,7 @@ This deleted `_all_else`, `_outline` and `_is_nonzero`. One shallow comparison s
 | option | verdict |
 |---|---|
 | The optimizer's walk as it is | It follows `forward` and `__init__`, so every attribute for a log counts as read. It also takes a method named `load` for `torch.load`, and refuses `current_step()`. Changing it would change the labels in stored checkpoints, so `after_step` has a subclass. |
+| Follow every submodule | An independent tester had `math.cos` refused beside a rotary cache named `cos`. A submodule now counts only if the code names or lists it. |
 | Follow `forward` when `after_step` calls a module | Not needed. A pass may depend only on its inputs and weights, and has checks for that. |
 | Refuse clocks, files and trackers, as for an optimizer | `after_step` is where people log a router's load. Installed packages are therefore not followed, but their objects are compared whole. |
 | Run it on a twin of the layer that never had a pass | Exact on any layout, but it would differ from the plain loop in silence. |

@@ -10,6 +10,8 @@ OUT_OF_MEMORY = os.EX_OSERR
 """The exit status of a process in which an essential thread raised MemoryError."""
 DEVICE_FAILED = os.EX_IOERR
 """Likewise for `DeviceFailed`."""
+MEMORY_DAMAGED = os.EX_DATAERR
+"""Likewise for `MemoryDamaged`."""
 DATA_STORE = "a read from the store of the data"
 """Stands for any call that has raised `DataAway`."""
 OPENING_A_FILE = "an attempt to open a file"
@@ -45,6 +47,10 @@ class CallRaised(JobFailed):
         self.call = DATA_STORE if isinstance(error, DataAway) else f"{name}, {where}"
         summary = "".join(traceback.format_exception_only(error)[-1:]).strip().partition("\n")[0][:200]
         self.summary = _sendable(summary)
+
+
+class MemoryDamaged(Exception):
+    """A bit has flipped in memory that only a new process is sure to make anew."""
 
 
 class DeviceFailed(Exception):
@@ -101,7 +107,7 @@ def vital(work: Callable[[], object]) -> None:
             signal.alarm(3)
             traceback.print_exc()
         finally:
-            statuses = ((MemoryError, OUT_OF_MEMORY), (DeviceFailed, DEVICE_FAILED))
+            statuses = ((MemoryError, OUT_OF_MEMORY), (DeviceFailed, DEVICE_FAILED), (MemoryDamaged, MEMORY_DAMAGED))
             os._exit(next((status for kind, status in statuses if isinstance(error, kind)), os.EX_SOFTWARE))
 
 

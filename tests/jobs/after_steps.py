@@ -98,12 +98,35 @@ class Parent(nn.Module):
                 router.older.copy_(router.gate.bias)
 
 
+class Rotary(nn.Module):
+    def forward(self, x: Tensor) -> Tensor:
+        self.cos = torch.arange(x.shape[-1]).cos()
+        return x * self.cos
+
+
+class BesideACache(Router):
+    """`math.cos` is not the cache of that name."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.rotary = Rotary()
+
+    def forward(self, x: Tensor) -> Tensor:
+        return super().forward(self.rotary(x))
+
+    def after_step(self) -> None:
+        self.bias -= SPEED * math.cos(current_step()) * self.counts
+
+
 class Keeps(Router):
     """Its `load` is `use` of something that no checkpoint holds."""
 
     def __init__(self, make: Callable[[], object], use: Callable[[Router], Tensor]) -> None:
         super().__init__()
         self.kept, self.use = make(), use
+
+    def forward(self, x: Tensor) -> Tensor:
+        return super().forward(self.kept(x) if isinstance(self.kept, nn.Module) else x)
 
     def load(self) -> Tensor:
         return self.use(self)
@@ -140,7 +163,7 @@ def _share(router: Router) -> Tensor:
     return router.counts
 
 
-SOUND = {one.__name__: one for one in (Router, Assigns, AssignsData, Logs, Decays, Parent)}
+SOUND = {one.__name__: one for one in (Router, Assigns, AssignsData, Logs, Decays, Parent, BesideACache)}
 UNSOUND = {
     "a full deque": (lambda: deque([0], maxlen=1), _window, "changes 1.kept"),
     "a count in a dict": (lambda: {"updates": 0}, lambda r: r.counts / _count_in(r.kept), "changes 1.kept"),
@@ -155,6 +178,7 @@ UNSOUND = {
     "an iterator": (lambda: itertools.count(1), lambda r: r.counts / next(r.kept), "uses 1.kept"),
     "what a pass left": (int, lambda r: r.latest, "reads 1.latest"),
     "the same, if it is there": (int, lambda r: getattr(r, "latest", r.counts), "reads 1.latest"),
+    "what a pass left in a child": (Rotary, lambda r: getattr(r.kept, "cos", r.counts), "reads 1.kept.cos"),
     "eval mode": (int, lambda r: r.gate.eval().bias, "changes 1.gate.training"),
     "a frozen weight": (int, lambda r: r.gate.requires_grad_(False).bias, "changes 1.gate.bias"),
     "shared memory": (int, _share, "assigns to 1.older, which shares memory"),

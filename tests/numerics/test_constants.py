@@ -13,7 +13,7 @@ from tests.worker.test_trainer import JOB
 from unbroken.comm.messages import StateHashes
 from unbroken.numerics.constants import Constants
 from unbroken.numerics.model import empty_model
-from unbroken.worker.replica import Corrupt, Numerics, Replica
+from unbroken.worker.replica import Numerics, Replica
 
 
 class Rotary(nn.Module):
@@ -78,13 +78,12 @@ def test_nor_is_a_count_that_rises_by_one_in_each_step() -> None:
         assert not constants.has_flipped()
 
 
-def test_a_worker_then_counts_as_corrupt() -> None:
+def test_a_worker_names_the_layer_in_its_vote() -> None:
     model = empty_model(replace(JOB, layers=[Rotary, *JOB.layers[1:]]))
     model.build(0, at_start=True)
     replica, address = Replica(model, Mock(), Numerics()), model.layers[0].table.data_ptr()
     replica.accept("0", StateHashes())
     for _ in range(3):
-        replica.verify_constants()
+        assert replica.check_constants() == ()
     flip(address)
-    with pytest.raises(Corrupt, match="a constant of layer 0"):
-        replica.verify_constants()
+    assert replica.check_constants() == ("0",)

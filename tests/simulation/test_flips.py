@@ -2,12 +2,14 @@
 
 import pytest
 
-from tests.simulation.arithmetic import Shape
+from tests.simulation.arithmetic import Model, Shape
+from tests.simulation.instrumented import InstrumentedTrainer
 from tests.simulation.script import JITTERS, Script, scenario
 from tests.simulation.world import DEADLINE
 from unbroken import events
+from unbroken.errors import MemoryDamaged
 from unbroken.plan.layout import LayoutConfig
-from unbroken.worker.protocol import SendSnapshots
+from unbroken.worker.protocol import Outcome, SendSnapshots, Task
 from unbroken.worker.trainer import Trainer
 
 pytestmark = pytest.mark.parametrize("seed", JITTERS)
@@ -56,3 +58,37 @@ def test_a_flip_on_a_sender_is_not_blamed_on_its_learner(seed: int, monkeypatch:
     script.until(lambda: flipped and len(script.dp_groups()[0]) == 3)
     script.wait(DEADLINE)
     assert evictions(script) == flipped
+
+
+@pytest.mark.parametrize(
+    ("hosts", "changed_on", "is_a_flip"), [(3, ["h1"], True), (3, ["h1", "h2", "h3"], False), (1, ["h1"], False)]
+)
+def test_a_constant_that_changes_on_one_of_several_replicas_restarts_that_worker(
+    seed: int, hosts: int, changed_on: list[str], is_a_flip: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """On all of them it is the job's own write, and a lone worker has the only copy of the state."""
+
+    def with_flipped_constants(model: Model, _: object) -> tuple[str, ...]:
+        worker = next(worker for worker in script.run.workers.values() if worker.trainer.model is model)
+        is_due = worker.host in changed_on and worker.host not in have_changed
+        if is_due and worker.trainer.replica.state_hashes.step == step:
+            have_changed.add(worker.host)
+            return ("0",)
+        return ()
+
+    def perform(trainer: InstrumentedTrainer, task: Task) -> Outcome:
+        try:
+            return real(trainer, task)
+        except MemoryDamaged:
+            restarted.append(trainer._worker.name)
+            script.world.after(0, None, trainer._worker.kill)
+            script.world.sleep(DEADLINE)
+            raise
+
+    script, have_changed, restarted = training(seed, (0, *[1] * hosts)), set[str](), list[str]()
+    step, real = script.events(events.Stepped)[-1].step + 2, InstrumentedTrainer.perform
+    monkeypatch.setattr(Model, "with_flipped_constants", with_flipped_constants)
+    monkeypatch.setattr(InstrumentedTrainer, "perform", perform)
+    script.until_event(events.Stepped, step=step + 5)
+    assert len(have_changed) == len(changed_on) and not script.events(events.Restored)
+    assert evictions(script) == restarted == ["h1-0-0"] * is_a_flip

@@ -187,3 +187,11 @@ def test_a_bit_that_flips_while_a_pass_is_being_confirmed_costs_one_eviction(mon
     until_skipped_on_the_word_of_two(script, get_nan(script, monkeypatch, in_the_loss))
     (eviction,) = script.events(events.Evicted)
     assert [eviction.worker] == flipped and "corrupt" in eviction.reason
+
+
+def test_a_run_whose_checkers_cannot_work_still_gets_past_the_step(monkeypatch: pytest.MonkeyPatch) -> None:
+    """As when the job no longer loads in a new process. Such a run trains on without its other spot checks too."""
+    monkeypatch.setattr(instrumented._SpotChecks, "confirm", lambda checks, *_: checks._worker.world.sleep(1))
+    attempts = get_nan(script := training(0, stages=2), monkeypatch, in_the_loss)
+    script.until(lambda: any(one.result.skipped for one in script.leader.machine.log.decisions.values()))
+    assert len(attempts.hosts) == 2

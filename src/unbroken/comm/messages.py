@@ -737,6 +737,8 @@ class Vote(_Message, frozen=True, omit_defaults=True):
     """For the decision's tally."""
     paths: dict[str, Path] = {}
     """By the name of another site, the connection to it that has carried the most."""
+    changed_constants: tuple[str, ...] = ()
+    """The layers in which one bit of an unsaved tensor has changed, by a flip or by the job's own write."""
 
 
 class Done(_Message, frozen=True):

@@ -4,6 +4,7 @@ Replicas are compared twice in a step: by the norms of their summed gradients be
 after the update. Whenever a method here rejects a result, it has recorded why, and the caller must quiesce.
 """
 
+from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import cache, partial
@@ -22,6 +23,8 @@ from unbroken.coordinator.round import Round
 from unbroken.coordinator.step_log import StepLog
 from unbroken.coordinator.ties import Culprits, Results
 from unbroken.errors import JobFailed
+from unbroken.numerics.names import describe_state
+from unbroken.plan.layout import Layout
 from unbroken.preflight.profile import JobProfile
 
 _SUMS_DIFFER = "replicas got different sums of the gradient"
@@ -41,6 +44,25 @@ class Referee:
     ending: Ending
 
     # Before the decision.
+
+    def accepts_constants(self, layout: Layout) -> bool:
+        """Whether no vote shows a flipped bit in an unsaved tensor.
+
+        The job's own write would be on every worker that has computed the layer. So a change is a flip only if it is
+        on one of several, and no state is ever dropped that no other worker has.
+        """
+        votes = self.round.votes()
+        changed = {worker: vote.changed_constants for worker, vote in votes.items() if vote.changed_constants}
+        counts = Counter(name for names in changed.values() for name in names)
+        for worker, names in changed.items():
+            quotas = layout.quotas[layout.stage_of(worker)]
+            if sum(map(bool, quotas)) > 1 and all(counts[name] == 1 for name in names):
+                why = f"a constant of {describe_state(names[0])} changed by itself"
+                self.recovery.corrupt.add(worker)
+                self.membership.evictions.announce(worker, Eviction(Reason.CORRUPT, why))
+                self.note_corruption(why, {worker: None})
+                return False
+        return True
 
     def accepts_sums(self, step: int) -> bool:
         """Whether the all-reduce gave every replica the same sum of the gradients."""

@@ -71,6 +71,9 @@ class VoteCounter:
 
     def check_inputs(self, step: int, votes: Votes, trains: bool) -> Retry | None:
         """Whether all members computed from the same data, rates and tensors. Unless it `trains`, a round evaluates."""
+        assert self.balancer.layout is not None
+        if not self.referee.accepts_constants(self.balancer.layout):
+            return Retry()
         if difference := self._input_difference(step, votes):
             return self._inputs_differ(step, difference)
         if trains:

@@ -25,6 +25,8 @@ from unbroken.torch_private import TorchDispatchMode, is_persistent, memory_id, 
 
 _OF_EVERY_MODULE = frozenset(vars(nn.Module()))
 _LISTS_BUFFERS = {"buffers", "named_buffers", "get_buffer"}
+_LISTS_MODULES = {"modules", "named_modules", "children", "named_children", "get_submodule", "apply", "_modules"}
+_LISTS_MODULES |= _LISTS_BUFFERS
 _NEVER_FOLLOWED = {"forward", "__init__", "__new__", "__post_init__"}
 """A forward pass has checks of its own, and its attributes for logs are none of `after_step`'s business."""
 _WRITES = "but may write only persistent buffers, and must keep their shapes and types. Keep that value in one."
@@ -43,10 +45,10 @@ class _ModuleReach(Reach):
         self._saved_memories = set(map(memory_id, saved))
         self._unchecked = unchecked
         self._modules = set(modules.values())
-        methods = [getattr(type(module), "after_step", None) for module in modules.values()]
-        self._packages = {str(method.__module__).partition(".")[0] for method in methods if method}
+        methods = {path: getattr(type(module), "after_step", None) for path, module in modules.items()}
+        self._packages = {str(method.__module__).partition(".")[0] for method in methods.values() if method}
         """An installed package is followed only if it defines an `after_step`."""
-        super().__init__(modules)
+        super().__init__({path: module for path, module in modules.items() if methods[path]})
 
     def links(self, thing: Any) -> Links | None:
         links = super().links(thing)
@@ -68,7 +70,9 @@ class _ModuleReach(Reach):
         candidates = own | buffers | parameters
         named = {name: value for name, value in candidates.items() if self.computes_names or name in self.names}
         listed = buffers if self.names & _LISTS_BUFFERS else {}
-        return named | listed | dict(thing.named_children())
+        is_container = hasattr(type(thing), "__getitem__") or hasattr(type(thing), "__iter__")
+        takes_all = is_container or self.computes_names or self.names & _LISTS_MODULES
+        return named | listed | {name: one for name, one in thing.named_children() if takes_all or name in self.names}
 
     def reads_code_of(self, thing: Any) -> bool:
         module = libraries.package_of(thing)

@@ -1,8 +1,8 @@
 """Finds a flipped bit in a layer's tensors that no checkpoint holds, such as a rotary table or a causal mask.
 
 Replicas cannot compare these, since a pass may fill a cache or keep a count for a log. So each is compared with its own
-past. A write through `.data` leaves no trace in PyTorch, and would make every replica look corrupt at once. That is why
-only a single bit counts, in a tensor that has been steady so far.
+past. A write through `.data` leaves no trace in PyTorch. That is why only a single bit counts, in a tensor that has
+been steady so far, and why the coordinator calls it a flip only if the other replicas have seen no such change.
 """
 
 import weakref

@@ -13,6 +13,9 @@ from unbroken.numerics.samples import FullSampler, Named, Sample
 from unbroken.worker.replica import Replica
 from unbroken.worker.spot_checks import SpotChecks
 
+_TRIES_FOR_A_SKIP = 3
+"""Each asks every other machine. Without --checks all, a run whose checkers cannot work trains on unchecked."""
+
 
 def confirm_all_passes(
     checks: SpotChecks, sampler: FullSampler, replica: Replica, generation: int, me: str, workers: Sequence[str]
@@ -29,9 +32,13 @@ def confirm_all_passes(
         samples[layer].append((checks.pass_sample(replica, layer, micro_batch, recording), recording.tensors))
     others = [worker for worker in workers if machine_of(worker) != machine_of(me)]
     turns = count(workers.index(me))
+    failures = 0
     for layer, own in samples.items() if others else ():
         while not checks.confirm(own, replica, layer, generation, _one_on_each_machine(others, next(turns))):
             replica.verify()  # No checker takes weights that lack their hash, however often it is asked.
+            failures += 1
+            if sampler.only and failures >= _TRIES_FOR_A_SKIP:
+                break
 
 
 def _one_on_each_machine(workers: Sequence[str], turn: int) -> list[str]:

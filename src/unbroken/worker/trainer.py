@@ -22,7 +22,7 @@ from unbroken.comm.system import REAL_SYSTEM, System
 from unbroken.comm.timings import Stopwatch
 from unbroken.comm.transport import Abandoned, Transport
 from unbroken.data.watch import DataWatch
-from unbroken.errors import OPENING_A_FILE, CallRaised, Damaged, UnbrokenError
+from unbroken.errors import OPENING_A_FILE, CallRaised, Damaged, MemoryDamaged, UnbrokenError
 from unbroken.numerics.step_result import StepStats
 from unbroken.worker.attempt import for_vote
 from unbroken.worker.catch_up import StateTransfer, advance_learner, become_learner
@@ -164,6 +164,8 @@ class Trainer:
             case Snapshot() if self.stage:
                 with self.trace("save"):
                     self._snapshot(self.stage, task)
+            case Stop(discard=True) if self.replica.changed_constants:
+                raise MemoryDamaged("A constant has changed. The job may keep it in a cache, so this worker restarts.")
             case Stop(discard=True):
                 self._drop_state()
             case Stop():
@@ -264,9 +266,9 @@ class Trainer:
         losses, checksums, batches, metrics = stage.evaluate(task.seq, task.disputed)
         data = self.data.report(task.disputed.files if task.disputed else ())
         self.replica.verify()
-        self.replica.verify_constants()
         self.spot_checks.files = self.data.pins_for_samples()
-        self.spot_checks.submit_evaluation(self.replica, task.seq.generation, stage.peers, stage.layout)
+        if not (changed_constants := self.replica.check_constants()):
+            self.spot_checks.submit_evaluation(self.replica, task.seq.generation, stage.peers, stage.layout)
         stats = StepStats({}, {}, {}, fits=True, finite=True, non_finite=None)
         return m.Vote(
             stats,
@@ -276,6 +278,7 @@ class Trainer:
             held_out_batches=batches,
             held_out_metrics=metrics,
             data=data,
+            changed_constants=changed_constants,
         )
 
     def _snapshot(self, stage: StageRuntime, task: Snapshot) -> None:

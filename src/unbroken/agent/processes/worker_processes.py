@@ -17,7 +17,7 @@ from unbroken.comm.messages import Incident, Route, Setback
 from unbroken.comm.settings import Settings
 from unbroken.comm.sockets import encode
 from unbroken.comm.timings import heartbeat
-from unbroken.errors import DEVICE_FAILED, OUT_OF_MEMORY, JobFailed, UnbrokenError
+from unbroken.errors import DEVICE_FAILED, MEMORY_DAMAGED, OUT_OF_MEMORY, JobFailed, UnbrokenError
 from unbroken.memory_files import create_memory_file
 from unbroken.numerics.names import BETWEEN_CALLS
 from unbroken.worker.watchdog import Call, CallWatchdog
@@ -30,6 +30,7 @@ _EXTERNAL_EXITS = (0, -signal.SIGKILL)
 _CAUSES = {
     os.EX_SOFTWARE: "an error in Unbroken's own code, whose traceback is on standard error,",
     OUT_OF_MEMORY: "a MemoryError, whose traceback is on standard error,",
+    MEMORY_DAMAGED: "a flipped bit in its memory",
     DEVICE_FAILED: "an error on the GPU, whose traceback is on standard error,",
 }
 
