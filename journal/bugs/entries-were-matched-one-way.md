@@ -9,7 +9,7 @@ Sound cases were refused: plain SGD, a fork whose table of positions had grown, 
 
 **Cause.** Each check listed the faults that it knew, and went by one layer's names.
 
-**Fix.** [One table](../one-table.md), matched both ways.
+**Fix.** [One table](../one-table.md), matched both ways. Its first form took a `load_state_dict` that only ties the weights again for one that converts them, which another tester found.
 
 **Cost.** A checkpoint that lacks a buffer needs `--buffers built`.
 

@@ -8,7 +8,7 @@ Severity: wrong answer. Status: fixed.
 
 **Cause.** Each request had three tries within a second, and only an error on `run.json` became status 2.
 
-**Fix.** `verify` and `export` wait 30 s for a store. If it stays away, `verify` exits 2.
+**Fix.** `verify`, `export` and `history` wait 30 s for a store, and so do `evaluate` and `replay` as they read a checkpoint. If it stays away, `verify` and `replay` exit 2.
 
 **Cost.** None.
 

@@ -216,9 +216,11 @@ def test_a_cache_that_only_loading_fills_is_refused(forks: Forks, sources: dict[
     assert "sets something in layer 0" in refused.errors and not (tmp_path / "run.json").exists()
 
 
-def test_a_hook_that_leaves_the_entries_alone_is_fine(sources: dict[str, str]) -> None:
+def test_only_a_hook_that_leaves_the_entries_alone_is_fine(sources: dict[str, str]) -> None:
     folder = sources["import"].rpartition("@")[0]
     assert matched(folder, change="idle hook") == matched(folder)
+    with pytest.raises(Refused, match=r"converts blocks\.0\.linear\.weight"):
+        matched(folder, change="tying hook")
 
 
 def test_the_export_of_a_model_with_an_unused_weight_loads(forks: Forks, tmp_path: Path) -> None:

@@ -103,8 +103,12 @@ class Net(nn.Module):
 def flip(change: str, module: nn.Module, state: dict[str, Any], *_: object) -> None:
     if change == "hook":
         state["blocks.1.weight"] = state["blocks.1.weight"].flip(0)
-    elif "old_name" in state:
-        state["head.weight"] = state.pop("old_name")
+    elif change == "tying hook":
+        module.blocks[1].weight = module.blocks[0].linear.weight
+    else:
+        module.head.weight = module.head.weight
+        if "old_name" in state:
+            state["head.weight"] = state.pop("old_name")
 
 
 def job(steps: int = 4, change: str = "", value: float = 0.17, optimizer: str = "Adam") -> Job:

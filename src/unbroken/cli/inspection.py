@@ -205,9 +205,13 @@ def _replay(args: Namespace) -> int:
     file = job_of_run(args, directory)
 
     def compare() -> int:
+        from unbroken.checkpoint.store import StoreError
         from unbroken.observe.replay import replay
 
-        return 0 if replay(directory, file, args.step, args.from_save, partial(print, flush=True)) else 1
+        try:
+            return 0 if replay(directory, file, args.step, args.from_save, partial(print, flush=True)) else 1
+        except StoreError as error:  # Status 1 would say that a result differs.
+            raise Refused(f"The run cannot be replayed now: {error}") from None
 
     return watched(compare)
 

@@ -72,10 +72,12 @@ def _on_meta(uncut: nn.Module) -> nn.Module:
 def _loading(uncut: nn.Module) -> list[str]:
     own = saved_tensors(uncut)
     given = {name: torch.empty_like(tensor) for name, tensor in own.items()}
-    with _Uses({(id(own[name]), id(given[name])) for name in own}) as uses:
-        uncut.load_state_dict(dict(given), strict=False)
     pairs = {name: (id(own[name]), id(given[name])) for name in own}
-    return [name for name, pair in pairs.items() if pair in uses.due or not uses.others.isdisjoint(pair)]
+    with _Uses(set(pairs.values())) as uses:
+        uncut.load_state_dict(dict(given), strict=False)
+    now = saved_tensors(uncut)
+    taken = {name for name, pair in pairs.items() if pair not in uses.due and uses.others.isdisjoint(pair)}
+    return [name for name in own if name not in taken or now.get(name) is not own[name]]
 
 
 def _saving(uncut: nn.Module) -> list[str]:
@@ -101,8 +103,9 @@ class _Uses(TorchFunctionMode):
             return args[0]
         operands = tuple(id(one) for one in tree_leaves((args, kwargs)) if isinstance(one, Tensor))
         result = func(*args, **kwargs or {})
+        is_a_write = result is None and func.__name__ != "__get__"
         if func is Tensor.copy_ and operands in self._copies:
             self.due.discard(operands)
-        elif result is None or any(isinstance(one, Tensor) for one in tree_leaves(result)):  # Not just a shape.
+        elif is_a_write or any(isinstance(one, Tensor) for one in tree_leaves(result)):  # Not just a shape.
             self.others.update(operands)
         return result

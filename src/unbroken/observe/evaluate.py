@@ -16,7 +16,7 @@ from unbroken.events import Evaluated
 from unbroken.numerics import reference
 from unbroken.numerics.job_file import JobFile
 from unbroken.numerics.model import Model
-from unbroken.observe.history import open_run
+from unbroken.observe.history import open_run, patient
 from unbroken.observe.replay import model_of_run, preflight_of_run
 from unbroken.preflight.fingerprint import PreflightResult, bits_differences, job_differences
 from unbroken.preflight.texts.changes import compare
@@ -41,7 +41,7 @@ def evaluate(directory: str, file: JobFile, step: int | None, warn: Callable[[st
     model = model_of_run(directory, store, run, file, preflight)
     model.step_readers = preflight.profile.step_readers
     reference.build_whole(model)
-    return reference.evaluate(model, _load(model, store, step), held_out.micro_batches)
+    return reference.evaluate(model, _load(model, patient(store, directory), step), held_out.micro_batches)
 
 
 def _load(model: Model, store: Store, wanted: int | None) -> int:

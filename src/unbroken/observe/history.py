@@ -42,13 +42,17 @@ def open_run(directory: str) -> tuple[Store, RunRecord]:
 
 
 def open_to_the_end(directory: str) -> tuple[Store, RunRecord]:
-    """For a command that reads much, and that a moment's throttling must not end. Its process must not fork."""
     store, run = open_run(directory)
-    if "://" in directory:
-        store = PatientStore(
-            store, _PATIENCE_SECONDS, lambda error: print(f"Waiting for the store. {error}", file=sys.stderr)
-        )
-    return store, run
+    return patient(store, directory), run
+
+
+def patient(store: Store, directory: str) -> Store:
+    """For a command that reads much, and that a moment's throttling must not end. Its process must fork no more."""
+
+    def warn(error: str) -> None:
+        print(f"Waiting for the store. {error}", file=sys.stderr)
+
+    return PatientStore(store, _PATIENCE_SECONDS, warn) if "://" in directory else store
 
 
 def trusted_job_file(directory: str) -> JobFile:
@@ -118,7 +122,7 @@ def lineage(run: RunRecord) -> tuple[Forked, ...]:
 def history(directory: str, examples: bool) -> Iterator[Event]:
     """A step recomputed after a restore appears twice. A fork has its lineage first, and then only its own steps."""
     evictions: SeenEvictions = {}
-    store, run = open_run(directory)
+    store, run = open_to_the_end(directory)
     state = ledger.read(store)  # Before the history, which a live run completes before it saves.
     terms = terms_with_examples(store, run) if examples else read_terms(store)
     refuse_changed_results(store)

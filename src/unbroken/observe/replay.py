@@ -32,7 +32,7 @@ from unbroken.numerics.reference import build_whole, train
 from unbroken.numerics.revision import with_revision
 from unbroken.numerics.step import Step
 from unbroken.observe import history_checks
-from unbroken.observe.history import comparable_terms, lineage, open_run, refuse_changed_results
+from unbroken.observe.history import comparable_terms, lineage, open_run, patient, refuse_changed_results
 from unbroken.preflight.fingerprint import PreflightResult, job_differences
 
 
@@ -113,7 +113,7 @@ def _load_model(
         raise Refused(f"The run cannot be replayed with {file.path} here: {differences[0]}.")
     model = model_of_run(directory, store, run, file, preflight, last)
     build_whole(model)
-    load_checkpoint(model, store, start)
+    load_checkpoint(model, patient(store, directory), start)
     return model, preflight
 
 
