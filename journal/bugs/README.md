@@ -583,6 +583,7 @@ The manual lists [all open bugs](../../docs/limits.md#open-bugs).
 | [Unchanged data was refused at another path, if an array held its paths or Arrow its fingerprint](moved-data-in-an-array-is-refused.md) | fixed |
 | [One host that could not read the data's S3 stalled all the others](late-data-read-stalls-all-replicas.md) | fixed |
 | [A new run whose first load was interrupted reported `restored`](interrupted-first-load-is-called-a-restore.md) | fixed |
+| [Under churn, a full worker exceeded `--memory`](replaced-bucket-stays-in-memory.md) | fixed |
 | [Each checkpoint waited for one delete after another](checkpoints-wait-for-deletes-in-a-row.md) | fixed |
 | [A simulation's test failed only after another test](tests-find-what-others-left.md) | fixed |
 | [On busy hosts, a dead worker's last sighting moved forward, and its eviction was late](sightings-grow-younger.md) | fixed |

@@ -42,7 +42,7 @@ from unbroken.preflight.profile import Cost, JobProfile, LayerProfile
 from unbroken.worker.catch_up import StateTransfer
 from unbroken.worker.loading import CheckpointReader
 from unbroken.worker.protocol import Apply, CatchUp, Compute, Load, LoadEarly, Outcome, Stop, Undo, WorkerProtocol
-from unbroken.worker.replica import Numerics, Replica
+from unbroken.worker.replica import BucketSpec, Numerics, Replica
 from unbroken.worker.spot_checks import SpotChecks, _SampledUpdate
 from unbroken.worker.trainer import Trainer
 from unbroken.worker.updates import encode_update
@@ -358,3 +358,13 @@ def test_a_worker_without_files_keeps_its_state_until_only_a_restart_can_help(
         assert outcome.state_hashes.digests and outcome.problem and outcome.problem.call == OPENING_A_FILE
     with pytest.raises(OSError, match="Too many"):
         trainer.perform(task)
+
+
+def test_the_memory_of_a_bucket_that_is_replaced_goes_back_to_the_system(
+    trainer: Trainer, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    replica, released = trainer.replica, list[int]()
+    (old,) = replica.hold_buckets([BucketSpec(("0", "1"))])
+    monkeypatch.setattr(type(replica.model.device), "release_memory", lambda _, size: released.append(size))
+    replica.hold_buckets([BucketSpec(("0", "1"), keeps_sums=True)])
+    assert sum(released) >= old.elements.nbytes > 0
