@@ -13,7 +13,9 @@ the boundary, and the second document must be embedded as it is alone. Otherwise
 Of 185 types, the 57 that leak in transformers' own logits are refused, and no other. No list of types is kept.
 
 **Not chosen.** The first layer could unpack the row, and the head pack the logits again. That is padding with other words, and every worker would need the verdict before it builds a layer.
-A batch that has `position_ids` but only one document is refused too, since the next may have two.
+
+**A false refusal.** At first, any batch with `position_ids` was refused for such a model. An independent tester showed a sound run that could not resume.
+If the first batches have no boundary, the workers now get the verdict, and stop at the first batch that has one.
 
 **Cost.** One block of each kind is built once more, and only for packed jobs. A stored run that leaked exits 2, and names the fork.
 

@@ -23,12 +23,24 @@ from tests.integrations.tiny_models import (
     tiny_config,
 )
 from tests.support import inprocess
+from tests.support.harness import ROOT, unbroken
 from unbroken.device.arithmetic import LAST_UNCOMPARED, REVISION
 from unbroken.errors import Refused
 from unbroken.huggingface import CausalLM
 from unbroken.integrations.huggingface.record import ModelRecord
 from unbroken.numerics.model import empty_model
 from unbroken.numerics.revision import with_revision
+
+PACKED_LATE = """
+import sys
+sys.path.append({root!r})
+import torch
+from tests.integrations.tiny_models import BATCH, LENGTH, CausalLM, examples, job_of, tiny_config
+
+def job():
+    plain = [example | dict(position_ids=torch.arange(LENGTH)) for example in examples("plain")[: 2 * BATCH]]
+    return job_of(CausalLM(tiny_config("mamba", 1)), dataset=plain + examples("packed")[:BATCH], steps=3)
+"""
 
 
 def tokenizer_with_new_tokens(size: int = VOCABULARY + 3) -> Any:
@@ -113,6 +125,12 @@ def test_packed_documents_that_would_see_each_other_are_refused(model_type: str,
     assert own_documents_leak(save_model(model_type, tmp_path))
     with pytest.raises(Refused, match="cannot train on packed batches"):
         inprocess.probe(job_of(CausalLM(tmp_path), "packed"))
+
+
+def test_plain_positions_train_until_a_batch_is_really_packed(tmp_path: Path) -> None:
+    (tmp_path / "job.py").write_text(PACKED_LATE.format(root=str(ROOT)))
+    run = unbroken("reference", tmp_path / "job.py", "--dir", tmp_path / "run", "--json", status=2)
+    assert len(run.all("step")) == 2 and "cannot train on packed batches" in run.errors
 
 
 def test_a_stored_run_of_those_is_told_of_the_fork() -> None:

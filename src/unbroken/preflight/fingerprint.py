@@ -134,6 +134,8 @@ class PreflightResult(msgspec.Struct, frozen=True):
     file: JobFile | None = None
     model_record: bytes = b""
     """See `LibraryModel.record`."""
+    packing_refusal: str = ""
+    """Whoever trains the job must first pass it to `without_packing`."""
     definitions: tuple[Definition, ...] = ()
     call_times: dict[str, CallTimes] = {}
     """By the calls' names. Workers derive their call timeouts from these."""

@@ -1,5 +1,6 @@
 """Lets a library that made the job's layers, such as `unbroken.huggingface`, check the job and describe its model."""
 
+import copy
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from functools import partial
@@ -10,6 +11,7 @@ import torch
 from torch import nn
 
 from unbroken.errors import JobFailed
+from unbroken.job import Job
 from unbroken.numerics.batches import load_batch, load_held_out
 from unbroken.numerics.model import Model
 from unbroken.numerics.names import BUILDING
@@ -29,8 +31,14 @@ class LibraryModel:
         """Refuses data that does not suit the job's `loss`. `is_unchanged` is about all layers but the first."""
         raise NotImplementedError
 
-    def check_packing(self, first: nn.Module, batches: Batches) -> None:
-        """Refuses packed documents that the model would not keep apart. `first` is the library's first layer."""
+    def check_packing(self, first: nn.Module, batches: Batches) -> str:
+        """Refuses packed documents that the model would not keep apart. `first` is the library's first layer.
+
+        If only a later batch may be packed, it returns the refusal for that.
+        """
+        raise NotImplementedError
+
+    def forbid_packing(self, first: nn.Module, refusal: str) -> None:
         raise NotImplementedError
 
     def record(self) -> bytes:
@@ -56,8 +64,11 @@ def library_of(builder: object) -> LibraryModel | None:
 
 
 @at_step(1)
-def examine(model: Model) -> tuple[bytes, dict[str, str]]:
-    """Applies any library's checks, and returns its record and its settings. `model` holds the first layer."""
+def examine(model: Model) -> tuple[bytes, dict[str, str], str]:
+    """Applies any library's checks. Returns its record, its settings and what `check_packing` returns.
+
+    `model` holds the first layer.
+    """
     for path, module in model.layers[0].named_modules():
         if isinstance(library := vars(module).get("library_model"), LibraryModel):
             is_unchanged = all(map(library_of, model.job.layers[1:]))
@@ -65,17 +76,34 @@ def examine(model: Model) -> tuple[bytes, dict[str, str]]:
                 library.check_batches(
                     model.job.loss, _passed_on(model, path, batches) if path else batches, is_unchanged
                 )
-            _check_packing(model, library, path)
-            return library.record(), library.settings()
-    return b"", {}
+            packing_refusal = _check_packing(model, library, path)
+            return library.record(), library.settings(), packing_refusal
+    return b"", {}, ""
 
 
-def _check_packing(model: Model, library: LibraryModel, path: str) -> None:
+def without_packing(job: Job, refusal: str) -> Job:
+    """The job, with a first layer that raises `PreflightResult.packing_refusal` for a packed batch."""
+    if not refusal:
+        return job
+
+    def build() -> nn.Module:
+        layer = job.layers[0]()
+        for module in layer.modules():
+            if isinstance(library := vars(module).get("library_model"), LibraryModel):
+                library.forbid_packing(module, refusal)
+        return layer
+
+    guarded = copy.copy(job)  # `dataclasses.replace` would check the job again.
+    vars(guarded).update(layers=[build, *job.layers[1:]])
+    return guarded
+
+
+def _check_packing(model: Model, library: LibraryModel, path: str) -> str:
     some = chain(islice(_training_batches(model), _FOR_PACKING), islice(_held_out_batches(model), _FOR_PACKING))
     batches = list(_passed_on(model, path, some) if path else some)
     call = model.calls(f"{BUILDING} the first blocks", "at set-up", "packing")
     with naming_the_fork(model.job), call, model.device.building():
-        library.check_packing(model.layers[0].get_submodule(path), batches)
+        return library.check_packing(model.layers[0].get_submodule(path), batches)
 
 
 def _passed_on(model: Model, path: str, batches: Batches) -> Batches:

@@ -120,9 +120,15 @@ class Embed(_Layer):
     def __init__(self, shell: Shell, outline: Outline, paths: Mapping[str, str], model: LibraryModel) -> None:
         super().__init__(shell, outline, paths)
         self.library_model = model
+        self._packing_refusal = ""
+
+    def forbid_packing(self, refusal: str) -> None:
+        self._packing_refusal = refusal
 
     def forward(self, batch: Tensor | Mapping[str, Tensor]) -> Any:
         inputs, outline = model_inputs(batch), self._outline
+        if self._packing_refusal and is_packed(inputs):
+            raise Refused(self._packing_refusal)
         needed = inputs if outline.passes_tokens or len(inputs) > 1 else {}
         last = max((max(uses) for uses in outline.early), default=0)
         arguments, branches = self._arguments_up_to(last, inputs, depends_on_shape=not (needed or outline.early))
@@ -214,6 +220,15 @@ class Head(_Layer):
                 return shell.outputs(inputs, passed.outputs)
             # The shell's `loss_function` is `no_loss`, so any labels will do.
             return shell.outputs(inputs | {"labels": inputs["input_ids"]}, passed.outputs, passed.router_logits)
+
+
+def is_packed(inputs: Mapping[str, Any]) -> bool:
+    """Whether a row has a second document, by any of the marks that a collator gives."""
+    if "attention_mask" in inputs:
+        return False
+    restarts = "position_ids" in inputs and (inputs["position_ids"].diff() <= 0).any()
+    counts_up = "seq_idx" in inputs and inputs["seq_idx"].diff().any()
+    return bool(restarts or counts_up or len(inputs.get("cu_seq_lens_q", ())) > len(inputs["input_ids"]) + 1)
 
 
 def model_inputs(batch: Any) -> dict[str, Tensor]:

@@ -10,7 +10,6 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 
-from unbroken.errors import Refused
 from unbroken.integrations.huggingface.layers import BOUNDARIES
 from unbroken.numerics.evaluation import eval_mode
 
@@ -22,7 +21,7 @@ _ROUNDING = 2e-2
 
 
 def packing_keys(batches: Iterable[Mapping[str, Any]]) -> set[str]:
-    """The inputs by which these batches mark documents. One that has a single document now may have two later."""
+    """The inputs by which these batches mark documents."""
     for inputs in batches:
         keys = inputs.keys() & {"position_ids", *BOUNDARIES}
         if keys and "attention_mask" not in inputs:
@@ -30,20 +29,20 @@ def packing_keys(batches: Iterable[Mapping[str, Any]]) -> set[str]:
     return set()
 
 
-def refuse_leaks(
-    name: str, keys: Collection[str], tokens: Sequence[int], embed: nn.Module, blocks: Iterable[Callable[[], nn.Module]]
-) -> None:
-    """`blocks` builds the first blocks, one at a time. `tokens` are ordinary ones, and `name` is the model's."""
+def leaking_part(
+    keys: Collection[str], tokens: Sequence[int], embed: nn.Module, blocks: Iterable[Callable[[], nn.Module]]
+) -> str:
+    """Names the first, if any. `blocks` builds the first blocks, one at a time, and `tokens` are ordinary ones."""
     device = next(embed.parameters()).device
     row = [tokens[position % len(tokens)] for position in range(_FIRST + _SECOND)]
     with eval_mode(embed):
         passed = _as_tuple(embed(_packed([row[:_FIRST], row[_FIRST:]], keys, device)))
         alone = _as_tuple(embed(_packed([row[_FIRST:]], keys, device)))[0]
     if _FIRST + _SECOND not in passed[0].shape:  # It has added positions of its own.
-        raise _refusal(name, "its embedding")
+        return "its embedding"
     second = _documents(passed[0])[1]
     if (second - alone).abs().max() > _ROUNDING * alone.abs().max():
-        raise _refusal(name, "its embedding")
+        return "its embedding"
     for index, build in enumerate(blocks):
         hidden = passed[0].detach().requires_grad_()
         passed = _as_tuple(build().eval().requires_grad_(False)(hidden.clone(), *passed[1:]))
@@ -51,8 +50,9 @@ def refuse_leaks(
         weights = torch.arange(second.numel(), device=device).sin().view_as(second).to(second)
         across, within = _documents(torch.autograd.grad(second, hidden, weights)[0].abs())
         if across.max() > _LEAST_LEAK * within.max():
-            raise _refusal(name, f"its block {index}")
+            return f"its block {index}"
         passed = tuple(None if one is None else one.detach() for one in passed)
+    return ""
 
 
 def _packed(documents: Sequence[Sequence[int]], keys: Collection[str], device: torch.device) -> dict[str, Any]:
@@ -80,8 +80,8 @@ def _documents(hidden: Tensor) -> Sequence[Tensor]:
     return hidden.tensor_split([_FIRST], list(hidden.shape).index(_FIRST + _SECOND))
 
 
-def _refusal(name: str, part: str) -> Refused:
-    return Refused(
+def refusal_of(name: str, part: str) -> str:
+    return (
         f"{name} cannot train on packed batches: {part} ignores the boundaries, so each document would depend on those "
         "before it. Pad instead, as with `collate=DataCollatorForSeq2Seq(tokenizer)`. If a row is meant as one text, "
         "leave `position_ids` and the boundaries out."

@@ -100,6 +100,7 @@ class LayerProbe(msgspec.Struct, frozen=True):
     """The layer states that they are from, with their `corner_values`."""
     has_random_rates: bool = False
     model_record: bytes = b""
+    packing_refusal: str = ""
     definition: Definition = Definition()
     sparse_dims: dict[str, int] = {}
     """`JobProfile.sparse_dims`, at least for this layer."""
@@ -169,7 +170,7 @@ def _probe(
     settings = process_settings()
     without_ramp = _digests_without_ramp(model, index, inputs) if model.order.ramp else None
     build_layer(model, index)
-    model_record, configuration = model_library.examine(model) if index == 0 else (b"", {})
+    model_record, configuration, packing_refusal = model_library.examine(model) if index == 0 else (b"", {}, "")
     signature, definition = layer_signature(model, index, inputs), definitions.define(model, index)
     signatures = [other.signature for other in earlier]
     is_full = not (only_measures or is_repeat(signature, signatures))
@@ -251,6 +252,7 @@ def _probe(
         schedule_owners={state.name: corner_values(state) for state in scheduled.values()},
         has_random_rates=model.has_random_rates,
         model_record=model_record,
+        packing_refusal=packing_refusal,
         definition=definition,
         reads_step=reads_step,
         sparse_dims=dict(model.sparse_dims),

@@ -51,6 +51,7 @@ from unbroken.preflight.checks.former_names import stale_filter
 from unbroken.preflight.checks.layers import check_no_modes
 from unbroken.preflight.checks.lr_schedules import learning_rates
 from unbroken.preflight.fingerprint import PreflightResult, bits_differences, job_differences
+from unbroken.preflight.model_library import without_packing
 from unbroken.preflight.profile import CallTimes, Padding
 from unbroken.preflight.profiling.assembly import assemble
 from unbroken.preflight.profiling.padding import measure_padding
@@ -186,6 +187,7 @@ def _preflight(
         call_times=log.close(layers.call_times),
         rates=hashes,
         first_batch=host.first_batch,
+        packing_refusal=probes[0].packing_refusal,
         optimizers=layers.optimizers,
         outline=outline,
         revision=job_revision(job),
@@ -251,6 +253,7 @@ def open_profiled(
     loaded = early or load_noting_inputs(file, profiled.older_run)
     job = with_revision(loaded.job, profiled.revision)
     job = with_plan(with_layers(job, profiled.outline), profiled.optimizers)
+    job = without_packing(job, profiled.packing_refusal)
     check_same_data(job, loaded.read, profiled, restarted, watch)
     map_code(profiled.code)
     return as_forked(job, profiled)
