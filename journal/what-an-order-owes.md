@@ -30,7 +30,7 @@ A tester of 0.4.0 found five more cases in which a command took silence for an a
 
 | case | now |
 |---|---|
-| The smaller side of a split has the store, and pauses. | If its silent workers could train by themselves, it answers that it is unsure, and no checkpoint pays until they are back or replaced. My first rule asked whether it had lost state, and failed on real hosts: a witness had it all. |
+| The smaller side of a split has the store, and pauses. | If its silent workers could train by themselves, it answers that it is unsure, and no checkpoint pays until they are back or replaced. My first rule asked whether it had lost state, and failed on real hosts: a witness had it all. My second doubted every silent worker, and the audit got a needless exit 1: those that followed this coordinator cannot elect another while it has etcd. A `stop` waits six deadlines for the other side. |
 | The run is silent, seen from a machine that reaches only the store. | Only on the coordinator's machine is a refused port a death. Elsewhere the command waits twelve deadlines, and exits 1. |
 | A coordinator leaves while etcd is away, and records a stop. | The commands and `status` watch the other hosts' beacon for three seconds. |
 | The store is away as the command begins, or at Ctrl-C. | It waits. A withdrawal gets ten seconds, and then a warning. |

@@ -258,9 +258,9 @@ def test_the_smaller_side_of_a_split_confirms_no_old_step(seed: int, give: Calla
     script.until(lambda: script.run.hosts[0].shown > _saved(script)[0])
     command = script.order(give)
     script.wait(3 * DEADLINE)
-    assert command.status != 0
+    assert command.status is None
     heal()
-    script.until(lambda: script.ledger.newest_step >= command.present)
+    assert _ended(script, command).result >= command.present
 
 
 @jitters
@@ -290,6 +290,15 @@ def test_a_stop_hands_nothing_over_to_a_host_that_cannot_obey(seed: int, frozen:
     _frozen_agent(script, script.run.hosts[frozen])
     command = _ended(script, script.order(LiveRun.stop))
     assert command.status == 0 and command.result == script.events(events.Stepped)[-1].step < 10
+
+
+@jitters
+def test_hosts_that_cannot_have_elected_another_coordinator_leave_no_doubt(seed: int) -> None:
+    script = _script(seed, hosts=(1, 2))
+    script.declare(*_KINDS)
+    script.cut(["h1"], ["h0", "etcd"])
+    script.until_event(events.Paused)
+    assert "may have later steps" not in " ".join(_ended(script, script.order(LiveRun.stop)).notes)
 
 
 @jitters

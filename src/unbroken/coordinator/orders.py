@@ -6,6 +6,7 @@ stopping.py does the rest. Each review acts on all standing orders again, so a l
 The coordinator only states facts in its answers. Whether an order has succeeded is decided in observe/debts.py.
 """
 
+import math
 from collections.abc import Collection, Mapping
 
 from msgspec.structs import replace
@@ -14,10 +15,12 @@ from unbroken.checkpoint.records.orders import Answer, Order
 from unbroken.checkpoint.records.run import Status
 from unbroken.comm.messages import HostHeartbeat, Leave, Work, host_of
 from unbroken.coordinator.coordinator import Coordinator
-from unbroken.coordinator.liveness import SILENCES
+from unbroken.coordinator.liveness import SILENCES, Liveness
 
 _GATHERING = 2
 """Deadlines after which every host that is alive has found a new coordinator."""
+_OTHER_SIDE = 6
+"""Deadlines for which a stop waits for the other side of a split."""
 
 
 class Orders:
@@ -28,15 +31,15 @@ class Orders:
         """By the orders' names. These steps never fall."""
         self._sure: set[str] = set()
         """The orders that were read at a time when this coordinator knew all steps."""
-        self._has_gathered = False
+        self._has_gathered, self._stop_read_at = False, math.inf
         self._left: set[str] = set()
         """The hosts that have said that they are exiting, and have no worker left."""
 
     @property
     def stop_owes(self) -> int | None:
-        """None unless a stop stands. If it is unsure, a step more, so that the other side may still save."""
+        """None unless it obeys a stop. If it is unsure, a step more, so that the other side may still save."""
         owed = (self._owes(name, order) + self._is_unsure(name, order) for name, order in self._of_kind("stop").items())
-        return max(owed, default=None)
+        return max(owed, default=None) if self._coordinator.stop.is_ordered else None
 
     @property
     def have_ended_the_run(self) -> bool:
@@ -79,9 +82,19 @@ class Orders:
         self._owed = {name: self._owes(name, order) for name, order in standing.items() if order}
         self._sure = {name for name, order in standing.items() if order and not self._is_unsure(name, order)}
         self._coordinator.checkpointing.order(self._wants_a_checkpoint())
-        self._coordinator.stop.is_ordered = bool(self._of_kind("stop"))
-        leaving: dict[str, Leave] = dict.fromkeys(hosts if self._of_kind("stop") else (), "stop")
+        stops = self._coordinator.stop.is_ordered = self._obeys_a_stop()
+        leaving: dict[str, Leave] = dict.fromkeys(hosts if stops else (), "stop")
         return leaving | dict.fromkeys(self.drained.intersection(hosts), "drain")
+
+    def _obeys_a_stop(self) -> bool:
+        """The smaller side of a split leaves the stop to the other for a while, since it could not confirm it."""
+        now = self._coordinator.membership.now
+        if not self._of_kind("stop"):
+            self._stop_read_at = math.inf
+            return False
+        self._stop_read_at = min(self._stop_read_at, now)
+        has_waited = now - self._stop_read_at > _OTHER_SIDE * self._coordinator.config.deadline
+        return self._coordinator.stop.is_ordered or has_waited or not self._may_be_the_smaller_side()
 
     def _is_complete(self, has_all_hosts: bool) -> bool:
         """A new coordinator must not stop the first hosts that have found it, and take that for the end of the run."""
@@ -104,13 +117,17 @@ class Orders:
         return is_open and self._may_be_the_smaller_side()
 
     def _may_be_the_smaller_side(self) -> bool:
-        """Whether the run is paused, and its silent workers have all that they need to train on by themselves."""
+        """Whether the run is paused, and its silent workers have all that they need to train on by themselves.
+
+        Those that have followed this coordinator cannot have another, unless this one lacks etcd.
+        """
         commit, membership = self._coordinator.commit, self._coordinator.membership
         layout, evictions = self._coordinator.balancer.layout, membership.evictions
         if not (commit.paused and layout):
             return False
         silent = {w for w, why in evictions.missing.items() if any(reason.words(why) for reason in SILENCES)}
-        absent = {*silent, *evictions.withheld, *membership.awaited} - membership.live.keys()
+        never_heard = silent - membership.liveness.workers(Liveness.EVICTED)
+        absent = {*never_heard, *evictions.withheld, *membership.awaited} - membership.live.keys()
         hold_the_state = not any(absent.isdisjoint(group) for group in layout.replica_groups)
         return hold_the_state and len(absent) >= commit.paused.need
 
