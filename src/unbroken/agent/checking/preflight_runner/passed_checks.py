@@ -41,7 +41,7 @@ from unbroken.preflight.profile import CallTimes
 from unbroken.preflight.texts.collect import Collected, LateTexts
 
 _NOT_FILES = ("/proc/", "/sys/", "/dev/null")
-_BOOKKEEPERS = ("unbroken.preflight.texts.", "unbroken.data.modules")
+_BOOKKEEPERS = ("unbroken.preflight.texts.", "unbroken.data.modules", "unbroken.own_modules")
 """They search for the job's texts. No check of a layer depends on that search, and every host repeats it."""
 _LARGEST = 256 << 20
 
