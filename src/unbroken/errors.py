@@ -10,7 +10,7 @@ OUT_OF_MEMORY = os.EX_OSERR
 """The exit status of a process in which an essential thread raised MemoryError."""
 DEVICE_FAILED = os.EX_IOERR
 """Likewise for `DeviceFailed`."""
-MEMORY_DAMAGED = os.EX_DATAERR
+MEMORY_DAMAGED = os.EX_UNAVAILABLE
 """Likewise for `MemoryDamaged`."""
 DATA_STORE = "a read from the store of the data"
 """Stands for any call that has raised `DataAway`."""
