@@ -41,6 +41,7 @@ class Dispatcher:
         self._membership, self._connections = coordinator.membership, Connections(listener, deadline)
         self.relays = Relays(address, candidacy.routes, candidacy.settings.fan_in, deadline)
         coordinator.rendezvous.had_relays = bool(candidacy.routes.relays)
+        coordinator.rendezvous.had_turns = candidacy.routes.turns > 1
         self.subscribers = Subscribers(generation, deadline, self._connections.send, self.relays, candidacy.hosts)
         self._routes: dict[str, RoutingId] = {}
         self._serials: dict[str, int] = {}

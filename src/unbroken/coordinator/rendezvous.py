@@ -44,6 +44,8 @@ class Rendezvous:
     def __init__(self, config: CoordinatorConfig, membership: Membership) -> None:
         self.had_relays = False
         """Whether the previous coordinator had relays."""
+        self.had_turns = False
+        """Whether it had too many hosts for each to connect to it. Few of them then have a path to this one."""
         self._gathering = True
         self._config, self._membership = config, membership
         self._expected, self._remembered = 0, sum(map(len, config.speeds.values()))
@@ -149,7 +151,7 @@ class Rendezvous:
     def _due_if_seen(self, awaited_at: float) -> float:
         """A worker that the watchers see must still reach this coordinator."""
         membership, deadline = self._membership, self._config.deadline
-        if not membership.is_large_run:
+        if not (membership.is_large_run or self.had_turns):
             return awaited_at + SILENCE * deadline
         latest = awaited_at + _ARRIVAL_ON_COLD_PATHS * deadline
         if not self._has_open_paths:

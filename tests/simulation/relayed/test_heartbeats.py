@@ -5,6 +5,7 @@ from collections import Counter
 import pytest
 
 from tests.simulation.relayed.test_regressions import relay_and_leaf, with_relays
+from tests.simulation.script import JITTERS
 from tests.simulation.world import DEADLINE
 from unbroken import events
 from unbroken.comm import messages as m
@@ -24,8 +25,9 @@ def test_the_coordinator_reads_a_third_of_a_calm_host_s_heartbeats(monkeypatch: 
     assert heard[leaf.name] == 4 and leaf.followed == route and leaf.watcher.pulse.following
 
 
-def test_no_healthy_worker_is_evicted_in_a_failover_although_first_packets_take_most_of_a_deadline() -> None:
-    script = with_relays(0, hosts=104, step_seconds=2 * DEADLINE, fan_in=20)
+@pytest.mark.parametrize("seed", JITTERS)
+def test_no_healthy_worker_is_evicted_in_a_failover_although_first_packets_take_most_of_a_deadline(seed: int) -> None:
+    script = with_relays(seed, hosts=104, step_seconds=2 * DEADLINE, fan_in=20)
     script.declare("kill_host")
     network = script.run.network
     network.opening_seconds = 1e-9  # The paths that are in use have long been open.
