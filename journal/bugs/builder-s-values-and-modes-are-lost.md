@@ -8,7 +8,7 @@ Severity: wrong answer. Status: fixed.
 - A causal mask from `lru_cache` was all zeros in the second build of a process, so the model saw the future.
 - A frozen backbone that the builder had put in eval mode trained with dropout, if the root was in eval mode too, as after `from_pretrained`.
 - `get_peft_model(from_pretrained(...))` trained with all dropout off, since only its wrapper was in training mode.
-- Loudly: a subclass of `nn.Parameter` crashed the builder. A builder's own default type was lost.
+- Loudly: a subclass of `nn.Parameter` crashed the builder, and so did a write from one of its threads. A builder's own default type was lost.
 
 **Found by.** Independent testers, models.
 
@@ -20,6 +20,6 @@ The modes that the job's own code sets stay, and what only `from_pretrained` has
 
 **Cost.** An operation that is not listed runs in every build. A stored run keeps its modes. One with other initial values exits 2, and names the fork.
 
-**Still so.** A builder that writes a large weight from another thread crashes the preflight, which says that the model crashed its process.
+**Still so.** The tape cannot see a thread that was running before the builder was called. If that writes a large weight, the preflight says that the model crashed its process.
 
 **Test.** `tests/cutting/test_builders.py`.

@@ -2,6 +2,7 @@
 
 import dataclasses
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from functools import lru_cache, partial
 from pathlib import Path
 
@@ -60,11 +61,20 @@ def through_a_subclass() -> Tensor:
     return nn.init.normal_(NoDecay(torch.empty(96, 96))).detach()
 
 
+def written_by_threads() -> Tensor:
+    table = torch.randn(96, 96)
+    with ThreadPoolExecutor(2) as pool:
+        list(pool.map(lambda row: table[row].mul_(row), range(8)))
+    return table + torch.randn(96, 96)
+
+
 def convolved() -> Tensor:
     return torch.conv1d(torch.randn(8, 8, 128), torch.randn(8, 8, 3)).normal_()[0] + torch.randn(126)
 
 
-@pytest.mark.parametrize("make", [conjugate, statistics, in_another_default_type, through_a_subclass, convolved])
+@pytest.mark.parametrize(
+    "make", [conjugate, statistics, in_another_default_type, through_a_subclass, written_by_threads, convolved]
+)
 def test_a_table_has_the_values_of_a_plain_build(make: Callable[[], Tensor]) -> None:
     def build() -> nn.Module:
         torch.manual_seed(1)

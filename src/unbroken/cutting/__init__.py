@@ -3,6 +3,7 @@
     shell.py                 runs `forward` for one layer. The rest is for a job's `model`:
     building.py, modes.py    call the builder, and ready the module as a plain loop would
     older_builds.py          keeps a stored run's choice about `init_weights`
+    builder_threads.py       gives a weight its values before another thread uses it
     deferrable.py            lists the operations that may wait until a weight is needed
     hollow.py, deferred.py   build the model without memory, and give one layer's weights their initial values
     calls.py, values.py      see the calls in `forward`, and describe their results

@@ -18,6 +18,7 @@ import torch
 from torch import Tensor, UntypedStorage
 from torch.overrides import TorchFunctionMode
 
+from unbroken.cutting.builder_threads import in_new_threads
 from unbroken.cutting.deferrable import is_deferrable
 from unbroken.device.host import tensor_digest
 from unbroken.errors import Refused
@@ -103,7 +104,12 @@ class Tape(TorchDispatchMode):
     def recording(self) -> Iterator[None]:
         """Afterwards, no tensor with an empty storage may be used. Replace its `data`, or call `fill_the_rest`."""
         self._seed = None if self._draws_as_the_builder else torch.initial_seed()
-        with wrapping_truncated_normal(self._truncated_normal), _DirectUses(self._fill, self._on_operation), self:
+        with (
+            in_new_threads(self._fill),
+            wrapping_truncated_normal(self._truncated_normal),
+            _DirectUses(self._fill, self._on_operation),
+            self,
+        ):
             yield
 
     def is_unset(self, tensor: Tensor) -> bool:
