@@ -260,7 +260,7 @@ Not yet shown for the new rules on ledgers, forks, pins and names:
 Faults:
 
 - **[An independent audit](audit-of-0-4.md) of the final code** found no wrong bit and no lost checkpoint in seven runs. In one, a resume with another schedule took 70 s for the allowed 60. An optimizer that refers to a large library can cost the preflight minutes once the job has a scheduler.
-- **The open bugs** are in [the index of bugs](bugs/README.md), and among the [manual's limits](../docs/limits.md#open-bugs).
+- **The open bugs** are in [the index of bugs](bugs/README.md), and among the [known issues](../README.md#known-issues).
 - **An independent tester found silently wrong models under `Job(model=...)` in five of six rounds** ([test-of-cutting-and-sweeps.md](test-of-cutting-and-sweeps.md)). Those are fixed, and [a fifth round](test-of-futures-and-starts.md) found only refusals. [A sixth](test-of-late-branches.md) found more, on branches that the first micro-batch skips, which are fixed too. A draw from a GPU's generator that is none of PyTorch's named operations is not checked. Some guards read the module's code, so test it again. A number that one block writes to a global for another block, and only after step 1, still goes unnoticed, as it does with `layers`.
 - **Neither `make simulate` nor `make storm` passes, or has run whole** ([last-long-runs.md](last-long-runs.md)). Of 45,855 seeds, five still fail, which all pass at `bbf2f81a`. Ten pass only under [a weaker check of spares](changed-tests.md), and none with 100 workers ran. Of 21 storms, nine failed on evictions, three of the four on the final code among them. Next: keep [a woken coordinator from repeating an eviction](bugs/woken-coordinator-repeats-an-eviction.md), and run the storm on an idle machine, at `bbf2f81a` too.
 - **Late evictions in `unbroken chaos` are unexplained** while all hosts of a layout are lost or frozen.

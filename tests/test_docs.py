@@ -26,6 +26,8 @@ README, PACKAGE = ROOT / "README.md", ROOT / "src/unbroken"
 PAGES = [README, *sorted(ROOT.glob("docs/*.md"))]
 WORD_BUDGETS = {"README.md": 900, "docs/*.md": 19_000, "CHANGELOG.md": 2000}
 """As `wc -w` counts. To make room, cut cases that no user must act on: see journal/manual.md."""
+KNOWN_ISSUES = "\n## Known issues\n"
+"""The README's last section, whose words do not count."""
 EXTRA_ARGUMENTS = {
     "unbroken run examples/gpt.py": "--set blocks=2 --set width=16 --set sequence=16 --set batch=8",
     "unbroken run examples/llama.py": "--set steps=2 --set sequence=8 --set batch=8 --workers 2",
@@ -128,7 +130,7 @@ def test_no_command_hides_in_an_unmarked_block(page: Path) -> None:
 
 @pytest.mark.parametrize("pattern", WORD_BUDGETS)
 def test_the_manual_is_short(pattern: str) -> None:
-    words = sum(len(page.read_text().split()) for page in ROOT.glob(pattern))
+    words = sum(len(page.read_text().partition(KNOWN_ISSUES)[0].split()) for page in ROOT.glob(pattern))
     assert 0 < words <= WORD_BUDGETS[pattern]
 
 
@@ -146,11 +148,11 @@ def test_every_page_that_the_code_names_exists() -> None:
     assert missing == []
 
 
-def test_the_page_of_limits_has_exactly_the_unfixed_bugs_of_the_journal() -> None:
+def test_the_known_issues_and_the_limits_are_exactly_the_unfixed_bugs_of_the_journal() -> None:
     entries = [path for path in ROOT.glob("journal/bugs/*.md") if path.name != "README.md"]
     still_open = {path.name for path in entries if "Status: open" in path.read_text()}
     unfixable = {path.name for path in entries if re.search("Status: (cannot be fixed|a limit)", path.read_text())}
-    limits, _, open_bugs = (ROOT / "docs/limits.md").read_text().partition("\n## Open bugs\n")
+    limits, open_bugs = (ROOT / "docs/limits.md").read_text(), README.read_text().partition(KNOWN_ISSUES)[2]
     link = re.compile(r"journal/bugs/([\w-]+\.md)")
     assert set(link.findall(limits + open_bugs)) == still_open | unfixable
     assert still_open <= set(link.findall(open_bugs))

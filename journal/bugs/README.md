@@ -3,7 +3,7 @@
 One file for each bug: how it showed, what caused it, how it was fixed and which test shows it. Most were found by
 independent reviews of commit `fae5830`, and the others by independent attempts to break the fixes.
 
-The manual lists [all open bugs](../../docs/limits.md#open-bugs).
+The README lists [all open bugs](../../README.md#known-issues).
 
 ## Lost work
 

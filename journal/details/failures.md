@@ -200,4 +200,4 @@ So `evicted` can be late if half of the hosts, or the coordinator and all three 
 - A worker that is lost together with the coordinator and every host that knew of it. It gets no `evicted` event.
 - A wrong gradient, or a wrong update of a stage on one machine without a witness, that is too rare for the [spot checks](spot-checks.md#what-sampling-can-miss).
 
-The [open bugs](../../docs/limits.md#open-bugs) list the cases in which the code falls short of this page.
+The [open bugs](../../README.md#known-issues) list the cases in which the code falls short of this page.

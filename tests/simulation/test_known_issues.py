@@ -1,4 +1,4 @@
-"""Scripted scenarios for bugs that are still open. Each has a line in docs/limits.md.
+"""Scripted scenarios for bugs that are still open. Each has a line among the README's known issues.
 
 Only `expect` may fail. Any other failure means that the scenario did not come about, or broke another invariant.
 """
