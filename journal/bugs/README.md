@@ -170,6 +170,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [A layer acted on the clock, on an edited text or on another layer's global, and the run exited 0](layer-acts-on-something-outside.md) | fixed |
 | [Edited data trained on for epochs if no detector had seen its file](edit-that-no-detector-sees.md) | fixed |
 | [A `model` began with other values or modes than its builder gave it](builder-s-values-and-modes-are-lost.md) | fixed |
 | [`CausalLM` began with other weights than `from_pretrained`](causal-lm-begins-unlike-from-pretrained.md) | fixed |
@@ -580,6 +581,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [In the first hour after a boot, `eps=1e-8` was taken for a reading of the clock](eps-is-taken-for-a-clock.md) | fixed |
 | [Unchanged data was refused at another path, if an array held its paths or Arrow its fingerprint](moved-data-in-an-array-is-refused.md) | fixed |
 | [One host that could not read the data's S3 stalled all the others](late-data-read-stalls-all-replicas.md) | fixed |
 | [A new run whose first load was interrupted reported `restored`](interrupted-first-load-is-called-a-restore.md) | fixed |

@@ -2,6 +2,8 @@
 
 Severity: wrong answer. Status: cannot be fixed.
 
+A layer's own calls of a clock, and the texts that it reads, [are followed now](../outside.md). This entry holds for what that reading cannot see.
+
 **How it showed.** It is a documented limit. A layer that doubles its output at one instant in a million passes the preflight, and a spot check samples that micro-batch only by chance.
 
 **Found by.** Not recorded.
@@ -24,6 +26,6 @@ Nor can the run notice it before the step counts. All that it can observe is the
 the date and doubles its output in just the steps that fall on that day. Every pass made that day has the same reads and results for both. Only another clock would tell them apart, and no finite number of
 false clocks finds every instant. Where two passes do disagree, the spot checks compare one micro-batch of every layer in every step, and `--checks all` compares all before the vote.
 
-**Test.** `tests/preflight/test_hidden_state.py::test_a_layer_that_will_act_on_the_clock_is_refused`, which is expected to fail.
+**Test.** `tests/preflight/test_hidden_state.py::test_a_layer_that_will_act_on_the_clock_is_refused` shows the part that is found.
 
 **Cost.** One more process and about ten passes in the preflight, for a layer that keeps a time.

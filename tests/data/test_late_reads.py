@@ -51,7 +51,6 @@ def test_a_file_that_only_steers_a_layer_s_printing_may_be_edited(tmp_path: Path
     assert max(run_with_an_edit(tmp_path, partial(verbose.write_text, "a lot"), 0).bits()) == 12
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A limit: journal/bugs/layer-reads-the-clock.md")
 def test_a_short_text_that_is_edited_during_the_run_stops_it(tmp_path: Path) -> None:
     (table := tmp_path / "table").write_text("1")
     assert "table (which" in run_with_an_edit(tmp_path, partial(table.write_text, "2"), 2).errors

@@ -50,4 +50,5 @@ def job(folder: str, steps: int = STEPS) -> Job:
         eval_dataset=TensorDataset(x[:2], x[:2].cos()),
         eval_every=STEPS,
         shuffle=False,
+        unpinned_files=[f"{folder}/{switch}" for switch in ("slow", "wrong", "misjudges")],  # The machine's flaws.
     )

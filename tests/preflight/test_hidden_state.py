@@ -20,7 +20,7 @@ REASONS = {
     "a value kept": r"layer 1 \(Layer\) .* if the next micro-batch's forward pass comes first.*local variable",
     "a count": r"(layer \d \(Layer\)|the data set) .* `(calls|CALLS|number|ticks|kept|ring|seen)` changes from call to",
     "a history": r"layer 1 \(Layer\) .* `(ring|seen)` changes from call to call",
-    "a start time": r"layer 0 \(Timed\) .* `began` changes from call to call",
+    "a start time": r"layer 0 \(Timed\) .* reads the clock with `clock`",
     "an evaluation with running": r"layer 1 \(Layer\) .* `number` changes from call to call",
     "an evaluation that carries": r"layer 1 \(Layer\) .* depends on earlier micro-batches",
     "an evaluation of longer": r"layer 1 \(Layer\) .* depend on which held-out micro-batches it saw before",
@@ -49,7 +49,6 @@ def test_memory_that_numpy_owns_is_found_in_a_model_that_no_process_can_hold() -
     assert separate == (0, "")
 
 
-@pytest.mark.xfail(reason="No check can find it: see journal/bugs/layer-reads-the-clock.md.", strict=True)
 def test_a_layer_that_will_act_on_the_clock_is_refused() -> None:
     ((status, _),) = outcomes(path("subtle"), {"": {"case": "a rare look at the clock"}}).values()
     assert status == 2

@@ -1,6 +1,7 @@
 """The pins of `unbroken reference`, which has no coordinator. They last as long as its process."""
 
 import time
+from collections.abc import Collection
 
 from msgspec.structs import replace
 
@@ -22,10 +23,10 @@ class LoneWatch(DataWatch):
         super().begin(job)
         self.confirm(self.as_time_allows(self.pins_of(self.all_known())))
 
-    def follow(self, model: Model) -> None:
+    def follow(self, model: Model, logged_reads: Collection[str] = ()) -> None:
         model.loading = self.loading
         self.plan = replace(self.plan, examples=survey_examples(model, time.monotonic, lambda load: load()))
-        super().follow(model)
+        super().follow(model, logged_reads)
 
     def check(self, when: str) -> None:
         """Call it before a result is reported."""

@@ -1,7 +1,10 @@
 """Finds the files that the layers and the loss open during the steps. No file's absence is pinned for them."""
 
+import inspect
+import linecache
 import os
 import re
+import traceback
 from collections.abc import Callable, Collection
 from pathlib import Path
 from typing import Any
@@ -9,6 +12,7 @@ from typing import Any
 from unbroken.data import audit
 from unbroken.data.data_paths import DataPaths, is_of_a_run
 from unbroken.data.modules import is_call_for_the_job
+from unbroken.own_modules import is_own_module
 from unbroken.step_number import is_in_a_step
 
 OF_THE_HOST = re.compile(r"/etc/|/usr/(local/)?(lib|lib64|share)/|.*-packages/|.*/\.(cache|local)/")
@@ -21,6 +25,10 @@ class PassFiles:
         """`written` is as in `DataPlan`."""
         self._paths, self._written, self._is_loading = paths, written, is_loading
         self._opened: dict[str, bool] = {}
+        self.logged_reads: Collection[str] = ()
+        """As in `JobProfile`."""
+        self.only_logged: dict[str, bool] = {}
+        """For each file that was read: whether only those lines did."""
         audit.listen_while_alive(self._on_audit_event)
 
     def take(self) -> dict[str, bool]:
@@ -35,10 +43,25 @@ class PassFiles:
         if self._paths.may_be_data(path) and not OF_THE_HOST.match(path) and is_call_for_the_job():
             is_written = is_written or bool(arguments[2] & os.O_RDWR) or path in self._written
             self._opened[path] = is_written or self._opened.get(path, False)
+            if not is_written and self.only_logged.get(path, True):
+                self.only_logged[path] = _calling_line() in self.logged_reads
 
 
-def may_be_a_signal(path: str, status: os.stat_result) -> bool:
-    """Whether it is a short text, such as one that turns a layer's printing on."""
+def text_of_line(file: str, number: int) -> str:
+    """Names a line of the job's code. Its number may differ on another host, which has other comments."""
+    return "".join(linecache.getline(file, number).partition("  #")[0].split())
+
+
+def _calling_line() -> str:
+    for frame, number in traceback.walk_stack(inspect.currentframe()):
+        module = str(frame.f_globals.get("__name__"))
+        if is_own_module(module) and not module.startswith("unbroken."):
+            return text_of_line(frame.f_code.co_filename, number)
+    return ""
+
+
+def is_a_short_text(path: str, status: os.stat_result) -> bool:
+    """Such a one may turn a layer's printing on, and no library writes it in C."""
     if status.st_size > _SIGNAL_BYTES:
         return False
     return "".join(Path(path).read_bytes().decode("utf-8-sig", "surrogateescape").split()).isprintable()

@@ -11,7 +11,7 @@ from unbroken.data.data_paths import DataPaths
 from unbroken.data.example_pins import ExamplePins
 from unbroken.data.finder import FileFinder, Used
 from unbroken.data.names import FileNames, printable, translation
-from unbroken.data.pass_files import PassFiles, may_be_a_signal
+from unbroken.data.pass_files import PassFiles, is_a_short_text
 from unbroken.data.pins import (
     ABSENT,
     BLOCK_BYTES,
@@ -89,10 +89,11 @@ class DataWatch:
         self._loading_since = self._loading_since or time.time()
         return self._finder.loading() if self._finder else nullcontext()
 
-    def follow(self, model: Model) -> None:
-        """Watches the loads of the model that trains, and pins its examples."""
+    def follow(self, model: Model, logged_reads: Collection[str] = ()) -> None:
+        """Watches the loads of the model that trains, and pins its examples. See `JobProfile.logged_reads`."""
         model.loading, model.loads_into_zeros = self.loading, self.plan.loads_into_zeros
-        if self._finder:
+        if self._finder and self._pass_files:
+            self._pass_files.logged_reads = logged_reads
             self._examples = ExamplePins(model, self.plan.examples, self.plan.pins, self._finder.note_named)
             model.on_example = self._examples.note
 
@@ -230,11 +231,16 @@ class DataWatch:
         with suppress(FileNotFoundError, PermissionError):  # The job may do without the file.
             if not (status := hashing.regular_status(path)):
                 return
-            # The job may have written a new file in C, as `torch.save` does.
-            if status.st_ctime >= self.plan.began and (key not in self._of_run or may_be_a_signal(path, status)):
+            if status.st_ctime >= self.plan.began and self._may_change(path, status, key):
                 yield key, WRITTEN
             else:
                 yield from self._pins_of_file(path, status, key, None)
+
+    def _may_change(self, path: str, status: os.stat_result, key: str) -> bool:
+        """For a file of the passes that is newer than the start."""
+        if is_a_short_text(path, status):
+            return self._pass_files is not None and self._pass_files.only_logged.get(path, False)
+        return key not in self._of_run  # The job may have written it in C, as `torch.save` does.
 
     def _name_of(self, path: str) -> str:
         return self.plan.names(self._as_on_host(path))

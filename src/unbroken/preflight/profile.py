@@ -97,6 +97,8 @@ class JobProfile(msgspec.Struct, frozen=True):
     skips_nonfinite: bool = False
     step_readers: tuple[int, ...] = ()
     """The layers whose passes call `current_step()`. The first and the last include the load and the loss."""
+    logged_reads: tuple[str, ...] = ()
+    """Each `text_of_line` in which a layer reads a file whose contents go only into logs."""
     padding: Padding = Padding()
     """Only `unbroken plan` measures it."""
 

@@ -10,7 +10,6 @@ not try, so a layer that counts must pass both. What the job declares `unchecked
 import itertools
 import math
 import sys
-import time
 from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import suppress
@@ -27,6 +26,7 @@ from unbroken.errors import JobFailed, Refused
 from unbroken.job import way_on
 from unbroken.numerics.model import Model
 from unbroken.numerics.tensors import Tensors
+from unbroken.preflight.checks.leftovers import is_a_recent_time
 from unbroken.preflight.profiling.passes import LayerRunner, build_layer
 from unbroken.preflight.spot_checks.side_effects import is_library_name, items_of, reachable_state
 from unbroken.torch_private import backward_hooks, has_compiled
@@ -36,8 +36,8 @@ _ROUND = 2**10 * 3**2 * 5**4
 """A number of calls that most periods divide, and that is beyond most warm-ups."""
 _LONG = _ROUND // 12
 """A list is made no longer than twice this."""
-_RECENT, _LATER = 3600, (60, 3600, 86400, 365 * 86400)
-"""In seconds: how old a reading of a clock may be, and how much older it is made."""
+_LATER = (60, 3600, 86400, 365 * 86400)
+"""How many seconds older a reading of a clock is made."""
 _HOLDS_A_NUMBER = (int, float, Tensor, itertools.count, numpy.ndarray, numpy.number)
 
 
@@ -164,13 +164,7 @@ def _pad(write: Callable[[Any], object], text: str, length: int) -> None:
 
 def start_times(found: dict[tuple[int, object], _Number]) -> list[_Number]:
     """The numbers that are recent readings of a clock, from which a layer can tell how long it has run."""
-
-    def is_reading(value: float) -> bool:
-        # Soon after a boot, the monotonic clock is near many a constant. Those are round, or have more digits.
-        in_nanoseconds = round(value, 6) != value == round(value, 9)
-        return 0 <= time.time() - value < _RECENT or (in_nanoseconds and 0 <= time.monotonic() - value < _RECENT)
-
-    return [number for number in found.values() if type(number.value) is float and is_reading(number.value)]
+    return [number for number in found.values() if is_a_recent_time(number.value)]
 
 
 def changed(before: dict[tuple[int, object], _Number], after: dict[tuple[int, object], _Number]) -> list[Any]:

@@ -275,12 +275,17 @@ def _state_of(value: Any) -> object:
 
 def _moves_unseen(value: object) -> bool:
     """Whether it is an iterator, which hides its place, or a reading of a clock, which grows older by itself."""
+    is_an_iterator = issubclass(type(value), Iterator) and type(value).__module__ in ("builtins", "itertools")
+    return is_an_iterator or is_a_recent_time(value)
+
+
+def is_a_recent_time(value: object) -> bool:
     if type(value) is not float:
-        return issubclass(type(value), Iterator) and type(value).__module__ in ("builtins", "itertools")
+        return False
     # Soon after a boot, the monotonic clock is near many a constant. Those are round.
     is_an_uptime = BEFORE_THE_JOB < value <= time.monotonic() and round(value, 6) != value
     return is_an_uptime or 0 <= time.time() - value < _RECENT_SECONDS
 
 
 def _name_of(key: Key) -> str:
-    return key.rpartition(".")[2] if isinstance(key, str) else key[1]
+    return key.rpartition(".")[2] if isinstance(key, str) else key[1] if isinstance(key, tuple) else ""

@@ -8,10 +8,11 @@ Objects are told apart only by their classes, and only as `self`. Statements in 
 """
 
 import ast
+import inspect
 import linecache
 import re
 import sys
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import AbstractContextManager, nullcontext
 from functools import cache
 from types import CodeType, FrameType, ModuleType, NoneType
@@ -27,9 +28,9 @@ from unbroken.preflight.texts.slicing import called_name
 from unbroken.torch_private import has_compiled, is_in_a_backward_pass
 
 Function = ast.FunctionDef | ast.Lambda
-Key = str | tuple[Function, str]
-"""A local variable, or a text: `name` for a global or a closure's variable, `.name` for an attribute of any object,
-`attribute_key` for one of a class's objects, and `$NAME` for that text in the code.
+Key = str | tuple[Function, str] | ast.AST
+"""A local variable, an expression, or a text: `name` for a global or a closure's variable, `.name` for an attribute of
+any object, `attribute_key` for one of a class's objects, and `$NAME` for that text in the code.
 """
 
 _DRAWS = re.compile(r".*(rand|seed|shuffle|dropout).*|set_grad_enabled|autocast|save_for_backward")
@@ -43,6 +44,10 @@ def attribute_key(kind: type, name: str) -> str:
     return f"{id(kind)}.{name}"
 
 
+def is_a_draw(call: ast.Call) -> bool:
+    return bool(_DRAWS.fullmatch(called_name(call)))
+
+
 def eagerly() -> AbstractContextManager[object]:
     return torch.compiler.set_stance("force_eager") if has_compiled() else nullcontext()
 
@@ -50,8 +55,19 @@ def eagerly() -> AbstractContextManager[object]:
 class PassCode:
     """The job's functions that `run` calls, and those that they name. Of a library, modules and data sets count."""
 
-    def __init__(self, run: Callable[[], object]) -> None:
-        """Autograd must stay in this thread, as it would not on a GPU."""
+    def __init__(
+        self, run: Callable[[], object], after_steps: Iterable[Any] = (), unread: Collection[str] = ()
+    ) -> None:
+        """Autograd must stay in this thread, as it would not on a GPU.
+
+        The methods `after_steps` are read without being called. The code of the packages `unread` is left out.
+        """
+        self._unread = unread
+        self.also_unread: set[str] = set()
+        """The names of their functions that have run. `super().forward` may be one of those."""
+        self.give_nothing: set[Function] = set()
+        """The lambdas that only make a call, which has returned None."""
+        self._lambdas: dict[CodeType, list[Function]] = {}
         self.globals: dict[Function, dict[str, Any]] = {}
         self.entries: set[Function] = set()
         """The functions that return to code which is not read."""
@@ -73,12 +89,23 @@ class PassCode:
             sys.setprofile(earlier)
         self.mentions: set[str] = set()
         self._add_functions_of_other_branches()
+        of_the_pass = set(self.globals)
+        for method in after_steps:
+            unwrapped = inspect.unwrap(method.__func__)
+            self._add(unwrapped.__code__, unwrapped.__globals__, type(method.__self__))
+        self._add_functions_of_other_branches()
+        self.after_the_update = self.globals.keys() - of_the_pass
         nodes = (node for function in self.globals for node in ast.walk(function) if isinstance(node, ast.Attribute))
         self.assigned = {node.attr for node in nodes if isinstance(node.ctx, ast.Store)}
         self.locals = {function: _local_names(function) for function in self.globals}
 
-    def _note_call(self, frame: FrameType, event: str, _: object) -> None:
-        if event != "call" or not _is_read(frame):
+    def _note_call(self, frame: FrameType, event: str, result: object) -> None:
+        if event == "return" and result is None:
+            self.give_nothing.update(self._lambdas.get(frame.f_code, ()))
+        if event != "call":
+            return
+        if not self._reads(frame):
+            self.also_unread.update([frame.f_code.co_name] if self._unread and _is_read(frame) else [])
             return
         if (code := frame.f_code, kind := type(frame.f_locals.get("self"))) in self._seen:
             return
@@ -86,16 +113,28 @@ class PassCode:
         if issubclass(kind, nn.Module) and code.co_name == "forward":
             children = frame.f_locals["self"].named_children()
             self.modules_in_place.update(name for name, child in children if getattr(child, "inplace", False))
-        for function in _functions_in(code.co_filename):
+        for function in (functions := self._add(code, frame.f_globals, kind)):
+            self.arguments |= {(function, name): id(value) for name, value in frame.f_locals.items()}
+            self.of_backward.update([function] if is_in_a_backward_pass() else [])
+            if not (frame.f_back and self._reads(frame.f_back)):
+                self.entries.add(function)
+            if isinstance(function, ast.Lambda) and isinstance(function.body, ast.Call) and len(functions) == 1:
+                self._lambdas[code] = functions
+
+    def _reads(self, frame: FrameType) -> bool:
+        return str(frame.f_globals.get("__name__")).partition(".")[0] not in self._unread and _is_read(frame)
+
+    def _add(self, code: CodeType, namespace: dict[str, Any], kind: type) -> list[Function]:
+        """Several lambdas may begin in one line."""
+        added = []
+        for function in functions_in(code.co_filename):
             first_line = min(node.lineno for node in (function, *getattr(function, "decorator_list", ())))
             if first_line == code.co_firstlineno and getattr(function, "name", "<lambda>") == code.co_name:
-                self.globals[function] = frame.f_globals
+                self.globals[function] = namespace
                 if self.classes.setdefault(function, kind) is not kind:
                     self.classes[function] = NoneType
-                self.arguments |= {(function, name): id(value) for name, value in frame.f_locals.items()}
-                self.of_backward.update([function] if is_in_a_backward_pass() else [])
-                if not (frame.f_back and _is_read(frame.f_back)):
-                    self.entries.add(function)
+                added.append(function)
+        return added
 
     def _add_functions_of_other_branches(self) -> None:
         has_run = {getattr(function, "name", "") for function in self.globals}
@@ -105,7 +144,7 @@ class PassCode:
             names = {getattr(node, "id", None) or getattr(node, "attr", "") for node in ast.walk(function)}
             names |= {"backward"} if "apply" in names else set()
             self.mentions |= names
-            for other in _functions_in(namespace.get("__file__", "")):
+            for other in functions_in(namespace.get("__file__", "")):
                 if isinstance(other, ast.FunctionDef) and other.name in names - has_run and other not in self.globals:
                     self.globals[other] = namespace
                     waiting.append(other)
@@ -114,7 +153,11 @@ class PassCode:
 class Flow:
     """Where the `sources` go in the `code`."""
 
-    def __init__(self, code: PassCode, sources: Iterable[Key]) -> None:
+    def __init__(self, code: PassCode, sources: Iterable[Key], not_run: Collection[ast.AST] = ()) -> None:
+        """The statements that have `not_run` count only if a marked value decides whether they do."""
+        self._not_run = not_run
+        self.stores: set[ast.AST] = set()
+        """The expressions that they are stored in."""
         self.acts_at = ""
         """A file and a line at which they reach a result, or "" if there is none."""
         self.kept: set[str] = set()
@@ -141,6 +184,8 @@ class Flow:
         """Returns whether a marked value decides if the code after the block runs."""
         may_leave = False
         for statement in block:
+            if statement in self._not_run and not (is_steered or may_leave or self._function in self._steered):
+                continue
             may_leave |= self._follow_statement(statement, function, is_steered or may_leave)
         return may_leave
 
@@ -182,6 +227,8 @@ class Flow:
 
     def _return_from(self, function: Function, value: ast.expr) -> None:
         name = getattr(function, "name", "<lambda>")
+        if function in self._code.give_nothing and isinstance(value, ast.Call) and not self._callees(value):
+            return
         if name in _ONLY_SHOW or (isinstance(value, ast.Constant) and value.value is None):
             return
         self._marked |= {self._key_of_name(name), name, f".{name}"}
@@ -202,7 +249,7 @@ class Flow:
         elif receiver and self._is_marked(receiver):
             if is_discarded:
                 self._store(receiver, True, is_mutation=True)
-        elif _DRAWS.fullmatch(name):
+        elif is_a_draw(call):
             self._act(call)
         elif name.endswith("hook") and call.args and (hooks := self._hooks_that_only_look(call.args[0])):
             self._steered.update(hooks)
@@ -242,6 +289,7 @@ class Flow:
     def _store(self, target: ast.AST, is_marked: bool, is_mutation: bool = False) -> None:
         """In a function that is only called now and then, all that outlives the call is marked."""
         outlives = is_marked or self._function in self._steered
+        self.stores.update([target] if outlives else [])
         match target:
             case ast.Tuple(items) | ast.List(items):
                 for item in items:
@@ -268,6 +316,8 @@ class Flow:
         self._marked |= self.kept
 
     def _is_marked(self, node: ast.AST) -> bool:
+        if node in self._marked:
+            return True
         match node:
             case ast.Name(name):
                 return self._key_of_name(name) in self._marked
@@ -279,7 +329,7 @@ class Flow:
                 return True
             case ast.Call() if called_name(node) in RETURN_NOTHING:
                 return False
-            case ast.Call(function) if self._callees(node):
+            case ast.Call(function) if self._callees(node) and called_name(node) not in self._code.also_unread:
                 return self._is_marked(function)
             case ast.Call(ast.Attribute(owner, name)) if _is_a_stock_method(name):
                 return any(map(self._is_marked, (owner, *node.args, *node.keywords)))
@@ -390,7 +440,7 @@ def _is_read(frame: FrameType) -> bool:
     return is_own_module(module) or isinstance(frame.f_locals.get("self"), nn.Module | Dataset)
 
 
-def _functions_in(path: str) -> list[Function]:
+def functions_in(path: str) -> list[Function]:
     linecache.checkcache(path)
     return _functions_of("".join(linecache.getlines(path)))
 

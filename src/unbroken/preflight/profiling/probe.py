@@ -41,6 +41,7 @@ from unbroken.preflight.checks.optimizer_settings import (
     own_numbers,
     parameter_specs,
 )
+from unbroken.preflight.checks.outside import Outside, check_outside
 from unbroken.preflight.checks.sketches import outputs_digest
 from unbroken.preflight.fingerprint import OWN_MODES, Definition
 from unbroken.preflight.profile import Cost, LayerProfile
@@ -115,6 +116,8 @@ class LayerProbe(msgspec.Struct, frozen=True):
     digest_without_schedule: str = ""
     schedule_kinds: tuple[str, ...] = ()
     """`kind_of_schedule`, for each of its layer states that has an update."""
+    outside: Outside = Outside()
+    """Empty unless it `is_full`."""
 
 
 def probe_layer(
@@ -209,6 +212,7 @@ def _probe(
     if is_full and index == len(model.job.layers) - 1:
         checks.check_loss(model, index, inputs)
         check_loss_is_a_sum(model, index, inputs)
+    outside = check_outside(model, index, runner.again) if is_full else Outside()
     recomputed, largest_recomputed = recomputed_bytes(model, index, inputs)
     runner.update((with_rows if only_measures and with_rows else passes[-1]).step)
     checks.check_settings_unchanged(model, index, settings)
@@ -255,6 +259,7 @@ def _probe(
         packing_refusal=packing_refusal,
         definition=definition,
         reads_step=reads_step,
+        outside=outside,
         sparse_dims=dict(model.sparse_dims),
         runs_job_code=any(state.update and state.update.runs_job_code for state in states),
     )

@@ -19,6 +19,7 @@ from unbroken.numerics.model import Model
 from unbroken.numerics.samples import Sampler
 from unbroken.numerics.step import Step
 from unbroken.numerics.tensors import Tensors
+from unbroken.preflight.checks.single_graph import fake_update
 from unbroken.torch_private import forward_hooks, version_of
 
 _MAX_DEPTH, _MAX_OBJECTS, _MAX_ITEMS = 5, 1000, 200
@@ -71,7 +72,7 @@ def reachable_state(
 
 
 def later_results(model: Model, index: int, step: int, micro_batch: int, outputs: Tensors) -> dict[str, object]:
-    """Passes a layer's outputs through all later layers, one at a time and with their initial weights.
+    """Passes a layer's outputs through all later layers, one at a time and with made-up weights.
 
     Returns hashes by layer. They must not depend on whether this process has run layer `index` itself.
     """
@@ -79,6 +80,9 @@ def later_results(model: Model, index: int, step: int, micro_batch: int, outputs
     for later in range(index + 1, len(model.job.layers)):
         model.keep(())
         model.build(later, at_start=True)
+        for name, weight in model.layers[later].named_parameters():
+            if weight.requires_grad:
+                fake_update(name, weight)  # A branch that begins at zero would hide the value.
         sampler = Sampler({later: micro_batch})
         outputs = Step(model, [], step, sampler=sampler).forward(range(later, later + 1), micro_batch, outputs)
         outputs = tuple(t if t is None else t.detach().requires_grad_(t.requires_grad) for t in outputs)

@@ -30,6 +30,7 @@ from unbroken.job import Job
 from unbroken.numerics.batches import held_out
 from unbroken.numerics.data_order import HeldOut
 from unbroken.numerics.model import empty_model, tie_names
+from unbroken.numerics.names import layer_name
 from unbroken.numerics.optimizer_plan import OptimizerPlan
 from unbroken.numerics.planned_optimizer import plan_of, with_plan
 from unbroken.numerics.revision import job_revision
@@ -40,6 +41,7 @@ from unbroken.preflight.checks.former_names import changed_by_names, refuse_stal
 from unbroken.preflight.checks.held_out import check_held_out
 from unbroken.preflight.checks.layers import check_no_modes
 from unbroken.preflight.checks.optimizer_settings import settled_names
+from unbroken.preflight.checks.outside import refuse_shared_globals
 from unbroken.preflight.checks.plain_loop import GroupResult
 from unbroken.preflight.checks.whole_model import plan_optimizers
 from unbroken.preflight.profiling.assembly import sparse_dims
@@ -104,6 +106,7 @@ def check_layers(
     (plain,) = pool.results(plain_loop)
     plain, warnings = ([], [plain]) if isinstance(plain, str) else (plain, [])
     compare_with_probes(job, probes, plain)
+    refuse_shared_globals(job, {layer_name(index, one.profile.kind): one.outside for index, one in enumerate(probes)})
     warnings += [_try_counters(job, index, probed, limits) for index, probed in enumerate(found) if probed.probe.counts]
     if held:
         warnings += pool.results(held_out_check)

@@ -137,7 +137,7 @@ def _find_hidden_dependency(load: Callable[[], Job], profile: JobProfile, file: 
     def chained() -> dict[int, _Chain]:
         model, chains = empty_model(load()), {}
         for index, (sample, tensors) in enumerate(samples(model)):
-            with suppress(UnbrokenError):  # Later layers have their initial weights, and may reject these inputs.
+            with suppress(UnbrokenError):  # Later layers have made-up weights, and may reject these inputs.
                 forms, data = frames.pack(outputs := Recomputer(model, profile, 0).forward(sample, tensors))
                 name, copies = model.name(sample.layer), list(map(bytes, data))
                 results = later_results(model, sample.layer, sample.step, sample.micro_batch, outputs)

@@ -1,0 +1,38 @@
+# A layer acts on nothing outside the job
+
+A layer that acted on the clock, on a short text that was edited, or on a number that another layer had left in a global, [trained to other bits and exited 0](bugs/layer-acts-on-something-outside.md).
+The first two counted as beyond any check, since a sound layer may log the same things. But [the reading of a pass's code](leftovers.md) tells a log from a result. It now begins at these values too.
+
+| value | rule |
+|---|---|
+| A call of a clock | Refused if it can reach a result, or a buffer in `after_step`. |
+| A call that reads a file | The preflight lists the lines whose value goes only into logs. A short text may change only if no other line has read it. `after_step` may not act on a file at all, since its step has counted before the next vote. |
+| A global | Refused if one layer may set it by its input, and it can reach a result of another layer that never sets it. |
+
+The data set and `collate` are not read. A loader that retries until a deadline acts on the clock, and what it returns is pinned anyway.
+
+## Globals
+
+| option | result |
+|---|---|
+| Refuse any global that the code may write and act on. | It refuses a table that all blocks cache, and the tester's control, whose write lies behind a setting that is off. |
+| Only try the later layers with made-up weights, after a spot check has seen a write. | Built too. It needs no reading, but the step has counted by then. |
+| **Count a write if it has run, or if the input, the step or a draw decides whether it does.** | Chosen. Constant keys and attributes are told apart, so a log may share a dictionary with a setting. |
+
+## Wrong guesses
+
+- To keep the start quick, the code of PyTorch and transformers is not parsed. `super().forward(x)` then resolved only to the layer's own `forward`, and the value was lost on its way through. Such a call now passes its arguments on.
+- A hook such as `lambda *_: times.update(now=time.time())` seemed to return the time. A lambda that has returned None from a call of a library now counts as returning nothing.
+
+## What the rule deleted
+
+The exemption of every short text from the pins. And one of two tests for "this number is a reading of a clock", which [took `eps=1e-8` for one](bugs/eps-is-taken-for-a-clock.md).
+
+## What remains
+
+- A clock that a library reads for the layer, and a file of which the layer asks only whether it exists. To refuse the second would refuse every cache on a disk.
+- A global that the reader may set too, and an object that layers share through their builders. Only a spot check finds those.
+
+## Cost
+
+One more pass for each kind of layer in the preflight, and a second if its code may write a global. In a step, each `open` in a pass looks at its caller.

@@ -1,0 +1,133 @@
+"""Reads which globals a layer's pass may set by its input, and which ones can reach its results.
+
+A trial cannot show that one layer passes a value to another this way, since that may take a rare input, or weights
+that are no longer zero. A branch counts if it has run, or if the input, the step or a draw decides whether it does.
+"""
+
+import ast
+import inspect
+import sys
+from collections.abc import Callable, Iterator
+from functools import cache
+from types import FrameType, ModuleType, NoneType
+from typing import Any
+
+import msgspec
+
+from unbroken.own_modules import is_own_module
+from unbroken.preflight.checks.value_flow import Flow, Function, Key, PassCode, eagerly, functions_in, is_a_draw
+
+Place = tuple[str, ...]
+"""A global's name, and the attributes and keys that lead into it."""
+_ANY = "*"
+"""Stands for a key that is computed."""
+_CONSTANTS = (int, float, str, bytes, tuple, frozenset, NoneType)
+
+
+class GlobalUses(msgspec.Struct, frozen=True):
+    written: tuple[Place, ...] = ()
+    acted_on: tuple[tuple[Place, str], ...] = ()
+    """Each with the line at which it reaches a result."""
+
+
+def overlaps(one: Place, other: Place) -> bool:
+    return all(_ANY in pair or pair[0] == pair[1] for pair in zip(one, other, strict=False))
+
+
+def global_uses(code: PassCode, run: Callable[[], object]) -> GlobalUses:
+    """`run` repeats the pass that `code` was made from."""
+    uses: dict[Place, list[ast.AST]] = {}
+    for function, namespace in code.globals.items():
+        if is_own_module(namespace.get("__name__")):
+            for place, node in _uses_in(function, code.locals[function], namespace):
+                uses.setdefault(place, []).append(node)
+    if not uses:
+        return GlobalUses()
+    varying = _what_varies(code)
+    stores = Flow(code, varying).stores
+    if any(not stores.isdisjoint(nodes) for nodes in uses.values()):  # Only then is one more pass worth its time.
+        stores = Flow(code, varying, _statements_not_run(code, run)).stores
+    lines = ((place, Flow(code, nodes).acts_at) for place, nodes in uses.items())
+    return GlobalUses(
+        written=tuple(place for place, nodes in uses.items() if not stores.isdisjoint(nodes)),
+        acted_on=tuple((place, line) for place, line in lines if line),
+    )
+
+
+def _what_varies(code: PassCode) -> list[Key]:
+    """From one pass to the next: the arguments, the step and the draws."""
+    varying: list[Key] = ["current_step", ".current_step"]
+    for function in code.globals:
+        arguments = (node.arg for node in ast.walk(function.args) if isinstance(node, ast.arg))
+        if function in code.entries or getattr(function, "name", "<lambda>") not in code.mentions:
+            varying += [(function, name) for name in arguments if name != "self"]
+        varying += [node for node in ast.walk(function) if isinstance(node, ast.Call) and is_a_draw(node)]
+    return varying
+
+
+def _statements_not_run(code: PassCode, run: Callable[[], object]) -> set[ast.AST]:
+    files = {namespace.get("__file__") for namespace in code.globals.values()}
+    lines: set[tuple[str, int]] = set()
+
+    def note(frame: FrameType, event: str, _: object) -> Any:
+        if event == "line":
+            lines.add((frame.f_code.co_filename, frame.f_lineno))
+        return note if frame.f_code.co_filename in files else None
+
+    earlier = sys.gettrace()
+    sys.settrace(note)
+    try:
+        with eagerly():
+            run()
+    finally:
+        sys.settrace(earlier)
+    return {
+        node
+        for function, namespace in code.globals.items()
+        for node in ast.walk(function)
+        if isinstance(node, ast.stmt)
+        if lines.isdisjoint((namespace.get("__file__"), n) for n in range(node.lineno, (node.end_lineno or 0) + 1))
+    }
+
+
+def _uses_in(function: Function, local: set[str], namespace: dict[str, Any]) -> Iterator[tuple[Place, ast.AST]]:
+    """Each longest chain of attributes and keys that begins with a global which may change."""
+    parents = {child: node for node in ast.walk(function) for child in ast.iter_child_nodes(node)}
+    assigned = _declared_global(namespace.get("__file__", ""))
+    for name in (node for node in parents if isinstance(node, ast.Name) and node.id not in local):
+        if name.id not in namespace:
+            continue
+        node: ast.AST = name
+        value, place, may_be_assigned = namespace[name.id], [name.id], name.id in assigned
+        while (part := _part_taken(node, parents)) is not None:
+            node, key = part
+            if isinstance(value, ModuleType) and is_own_module(value.__name__) and len(place) == 1:
+                value, place, may_be_assigned = vars(value).get(key), [key], True
+            else:
+                place.append(key)
+        is_code = isinstance(value, ModuleType) or inspect.isroutine(value) or (inspect.isclass(value) and node is name)
+        if not is_code and (may_be_assigned or not isinstance(value, _CONSTANTS)):
+            yield tuple(place), node
+
+
+def _part_taken(node: ast.AST, parents: dict[ast.AST, ast.AST]) -> tuple[ast.AST, str] | None:
+    """The expression that takes an attribute or an item of `node`, with its key. A method is no such part."""
+    parent = parents.get(node)
+    if isinstance(parent, ast.Subscript) and parent.value is node:
+        return parent, _key_of(parent.slice)
+    if not isinstance(parent, ast.Attribute):
+        return None
+    call = parents.get(parent)
+    if not (isinstance(call, ast.Call) and call.func is parent):
+        return parent, parent.attr
+    return (call, _key_of(call.args[0])) if parent.attr == "get" and call.args else None
+
+
+def _key_of(node: ast.AST) -> str:
+    return node.value if isinstance(node, ast.Constant) and isinstance(node.value, str) else _ANY
+
+
+@cache
+def _declared_global(path: str) -> set[str]:
+    nodes = (node for function in functions_in(path) for node in ast.walk(function))
+    return {name for node in nodes if isinstance(node, ast.Global) for name in node.names}

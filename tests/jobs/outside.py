@@ -1,0 +1,198 @@
+"""Layers that read a clock, a file or a global. Some act on it, and the others only log it."""
+
+import datetime as dates
+import logging
+import time
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from functools import partial
+from pathlib import Path
+from time import monotonic as uptime
+from types import SimpleNamespace
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+
+from unbroken import Job, current_step
+
+LOG = logging.getLogger("outside")
+SHARED: dict[str, Any] = {"damping": 1.0, "scale": 2.0}
+STATE = SimpleNamespace(damping=1.0)
+TIMES: dict[str, float] = defaultdict(float)
+TABLES: dict[int, Tensor] = {}
+DAMPING = 1.0
+Effect = Callable[[Tensor], Tensor]
+
+
+class Layer(nn.Linear):
+    """Its branch begins at zero, which hides the effect from any trial."""
+
+    def __init__(self, effect: Effect) -> None:
+        super().__init__(2, 2)
+        nn.init.zeros_(self.weight), nn.init.zeros_(self.bias)
+        self.effect = effect
+
+    def forward(self, x: Tensor) -> Tensor:
+        return x + self.effect(super().forward(x))
+
+
+class Flagged(nn.Linear):
+    def __init__(self, measures: bool) -> None:
+        super().__init__(2, 2)
+        self.measures = measures
+
+    def forward(self, x: Tensor) -> Tensor:
+        if self.measures:
+            SHARED["damping"] = 0.5 if x.max() > 100 else 1.0
+        return super().forward(x) * SHARED["damping"]
+
+
+class Scheduled(nn.Linear):
+    def forward(self, x: Tensor) -> Tensor:
+        return super().forward(x * (time.time() > 0))
+
+
+class Balanced(nn.Linear):
+    def __init__(self) -> None:
+        super().__init__(2, 2)
+        self.register_buffer("offset", torch.zeros(2))
+
+
+class AfterStepByClock(Balanced):
+    def after_step(self) -> None:
+        self.offset += dates.date.today().year > 3000
+
+
+class AfterStepByFile(Balanced):
+    def after_step(self) -> None:
+        if current_step() > 100:
+            self.offset.fill_(float(Path("offset").read_text()))
+
+
+class AfterStepLogs(Balanced):
+    def after_step(self) -> None:
+        self.offset += 1
+        if Path("verbose").exists():
+            LOG.info("%s %s %s", time.time(), Path("verbose").read_text(), self.offset)
+
+
+class Hooked(nn.Linear):
+    def __init__(self) -> None:
+        super().__init__(2, 2)
+        self.register_forward_hook(lambda *_: TIMES.update(latest=time.time()))
+
+
+def plain(h: Tensor) -> Tensor:
+    return h
+
+
+def by_date(h: Tensor) -> Tensor:
+    return h * (0.5 if dates.datetime.now().year > 3000 else 1.0)
+
+
+def by_alias(h: Tensor) -> Tensor:
+    if uptime() > 1e12:
+        h = h / 2
+    return h
+
+
+def by_local_import(h: Tensor) -> Tensor:
+    from time import strftime
+
+    return h * (strftime("%Y") > "3000")
+
+
+@contextmanager
+def timed(name: str) -> Iterator[None]:
+    began = time.perf_counter()
+    yield
+    TIMES[name] += time.perf_counter() - began
+
+
+def logs_the_time(h: Tensor) -> Tensor:
+    with timed("tanh"):
+        h = h.tanh()
+    if time.time() - TIMES["logged"] > 60:
+        LOG.info("%s: %s", dates.datetime.now().isoformat(), h.mean().item())
+        TIMES["logged"] = time.time()
+    return h
+
+
+def sets_an_item(h: Tensor) -> Tensor:
+    if h.max() > 100:
+        SHARED["damping"] = 0.5
+    return h
+
+
+def sets_an_attribute(h: Tensor) -> Tensor:
+    STATE.damping = 0.5 if h.max() > 100 else 1.0
+    return h
+
+
+def sets_a_name(h: Tensor) -> Tensor:
+    global DAMPING
+    if current_step() > 100:
+        DAMPING = 0.5
+    return h
+
+
+def with_a_cache(h: Tensor) -> Tensor:
+    if len(h) not in TABLES:
+        TABLES[len(h)] = torch.ones(len(h), 1)
+    return h * TABLES[len(h)]
+
+
+def logs_the_item(h: Tensor) -> Tensor:
+    LOG.info("%s", SHARED["damping"])
+    return h * SHARED["scale"]
+
+
+def of(*effects: Effect) -> list[Any]:
+    return [partial(Layer, effect) for effect in effects]
+
+
+ACTING = {
+    "now": of(by_date),
+    "uptime": of(by_alias),
+    "strftime": of(by_local_import),
+    "time": [partial(Scheduled, 2, 2)],
+    "today": [AfterStepByClock],
+    "read_text": [AfterStepByFile],
+    "SHARED": of(sets_an_item, lambda h: h * SHARED.get("damping")),
+    "STATE": of(sets_an_attribute, plain, lambda h: h * STATE.damping),
+    "DAMPING": of(sets_a_name, lambda h: h * DAMPING),
+    "SHARED, by a setting": [partial(Flagged, True), partial(Flagged, False)],
+}
+"""By the name that the refusal has."""
+SOUND = {
+    "logs": [*of(logs_the_time), AfterStepLogs, Hooked],
+    "another key": of(sets_an_item, logs_the_item),
+    "a cache": of(with_a_cache, lambda h: with_a_cache(h) * 2),
+    "a setting that is off": [partial(Flagged, False), *of(lambda h: h * SHARED["damping"])],
+}
+
+
+class Patient:
+    def __len__(self) -> int:
+        return 8
+
+    def __getitem__(self, index: int) -> tuple[Tensor, Tensor]:
+        end = time.monotonic() + 600
+        while time.monotonic() < end:  # As a loader that tries again.
+            return torch.full((2,), index / 8), torch.ones(2)
+        raise TimeoutError
+
+
+def job(case: str, unchecked: str = "") -> Job:
+    return Job(
+        layers=(ACTING | SOUND)[case],
+        dataset=Patient(),
+        loss=lambda output, target: ((output - target).square().sum(), len(target)),
+        optimizer=lambda named: torch.optim.SGD([p for _, p in named], lr=0.01),
+        global_batch=4,
+        micro_batch=2,
+        steps=4,
+        unchecked=unchecked.split(),
+    )

@@ -1,0 +1,47 @@
+"""A layer that acts on a clock or on another layer's global is refused. One that only logs them trains."""
+
+import time
+from types import SimpleNamespace
+
+import pytest
+import torch
+
+from tests.jobs.outside import ACTING, SOUND, STATE, job
+from tests.support.harness import JOBS
+from tests.support.preflight import outcomes
+from unbroken.numerics.model import empty_model
+from unbroken.preflight.checks import counters, leftovers
+from unbroken.preflight.spot_checks.side_effects import later_results
+
+JOB = JOBS / "outside.py"
+
+
+def test_each_is_refused_with_its_way_on() -> None:
+    for case, (status, message) in outcomes(JOB, {case: {"case": case} for case in ACTING}).items():
+        assert status == 2 and f'`unchecked=["{case.partition(",")[0]}"]`' in message, case
+
+
+def test_the_way_on_lets_it_train() -> None:
+    cases = {case: {"case": case, "unchecked": case} for case in ("now", "read_text", "STATE")}
+    assert outcomes(JOB, cases) == dict.fromkeys(cases, (0, ""))
+
+
+def test_logs_caches_and_patient_loaders_are_not_refused() -> None:
+    assert outcomes(JOB, {case: {"case": case} for case in SOUND}) == dict.fromkeys(SOUND, (0, ""))
+
+
+def test_a_small_constant_is_no_reading_of_a_young_clock(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(leftovers, "BEFORE_THE_JOB", 110.0)
+    monkeypatch.setattr(leftovers, "time", SimpleNamespace(monotonic=lambda: 120.0, time=time.time))
+    found = counters._numbers_within([{"eps": 1e-8, "began": 115.123456789}])
+    assert [number.name for number in counters.start_times(found)] == ["began"]
+
+
+def test_a_spot_check_sees_a_global_behind_weights_that_begin_at_zero(monkeypatch: pytest.MonkeyPatch) -> None:
+    def results() -> dict[str, object]:
+        return later_results(empty_model(job("STATE")), 0, 1, 0, (torch.ones(2, 2, requires_grad=True),))
+
+    before = results()
+    assert results() == before
+    monkeypatch.setattr(STATE, "damping", 0.5)
+    assert results() != before
