@@ -170,6 +170,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [`TokenShards` trained on ids of another width or byte order, and on a list of offsets](token-shards-misread-ids.md) | fixed |
 | [A layer acted on the clock, on an edited text or on another layer's global, and the run exited 0](layer-acts-on-something-outside.md) | fixed |
 | [Edited data trained on for epochs if no detector had seen its file](edit-that-no-detector-sees.md) | fixed |
 | [A `model` began with other values or modes than its builder gave it](builder-s-values-and-modes-are-lost.md) | fixed |
@@ -650,7 +651,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A resume could not turn `global_batch` into a function, or add a metric with more epochs](allowed-changes-are-refused.md) | fixed |
 | [A wrong variable at the upgrade locked out the right job](upgrade-pins-a-wrong-variable.md) | fixed |
 | [A host that kept stalling for less than the deadline held the whole run back](stuttering-host-holds-the-run-back.md) | fixed |
-| [Sound uint16 shards are refused if every other id is below 8](pairs-look-like-wider-tokens.md) | **open** |
+| [Sound uint16 shards are refused if every other id is below 8](pairs-look-like-wider-tokens.md) | fixed |
 | [A file that another program wrote beside shards that are read in C stopped the run](bystander-beside-shards-read-in-c.md) | fixed |
 | [CI passed although its fault tests were skipped](ci-passes-without-its-fault-tests.md) | fixed |
 | [`status` called a run dead that had stopped in order on a slow store](stopped-run-on-a-slow-store-is-called-dead.md) | fixed |

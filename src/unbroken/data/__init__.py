@@ -1,7 +1,7 @@
 """`TokenShards` and `Mixture` are data sets for a job. See docs/data.md.
 
-`patterns` finds the shards, and `flat_tokens` checks them. `turns` has a mixture's order, and `sources` takes that
-over into a fork.
+`patterns` finds the shards, and `flat_tokens` and `token_types` check them. `turns` has a mixture's order, and
+`sources` takes that over into a fork.
 
 The rest pins a job's data by its contents, so that no step counts on other data than the run's.
 Start at watch.py.

@@ -4,6 +4,7 @@ import codecs
 import re
 import struct
 from collections.abc import Callable, Iterator
+from itertools import chain
 from typing import Any
 
 import numpy
@@ -39,31 +40,47 @@ _FEWEST_TOKENS = 32
 _VARIED = 8
 """Distinct values."""
 _LARGEST_VOCABULARY = 1 << 19
+_FEWEST_DOCUMENTS, _SHORTEST_FIXED = 8, 16
+"""Of a list of offsets, and of documents that all have one length."""
+IF_IT_IS_RIGHT = "Or, if these are your tokens, give TokenShards `trust_dtype=True`"
 
 
-def refuse_unless_flat(path: str, size: int, dtype: numpy.dtype[Any], read: Read | None = None) -> None:
-    """Without `read`, only the name and the size are checked."""
-    for reason in _reasons(path, size, dtype, read):
+def refuse_unless_flat(
+    path: str, size: int, dtype: numpy.dtype[Any], read: Read | None = None, is_trusted: bool = False, others: int = 0
+) -> None:
+    """Without `read`, only the name and the size are checked. `others` is the size of all other shards.
+
+    If the type `is_trusted`, only what no tokens look like is refused.
+    """
+    head = read(0, min(size, _HEAD_BYTES)) if read else b""
+    guesses = () if is_trusted else (f"{guess}. {IF_IT_IS_RIGHT}" for guess in _guesses(head, dtype, others))
+    for reason in chain(_reasons(path, size, dtype, head, read), guesses):
         raise Refused(
             f"{path} is no flat file of {dtype} tokens: {reason}. If a run has trained on it, fork the run with "
             "--init-from."
         )
 
 
-def _reasons(path: str, size: int, dtype: numpy.dtype[Any], read: Read | None) -> Iterator[str]:
-    head = read(0, min(size, _HEAD_BYTES)) if read else b""
+def _reasons(path: str, size: int, dtype: numpy.dtype[Any], head: bytes, read: Read | None) -> Iterator[str]:
     remedy = "Write only the tokens, with `ndarray.tofile`, or give a pattern that leaves the file out"
     for kind, signature in _SIGNATURES.items() if head else ():
         if re.match(signature, head, re.DOTALL):
             yield f"it is {kind}. {remedy}"
     if read and _has_offsets(head, size, read):
         yield f"it begins with a table of offsets, as a chunk of LitData or a shard of MosaicML does. {remedy}"
+    if _is_a_tfrecord(head):
+        yield f"it is a TFRecord file. {remedy}"
     if path.endswith(_SUFFIXES):
         yield f"a file with that suffix has a header. {remedy}"
     if size % dtype.itemsize:
         yield f"its size is no multiple of {dtype.itemsize} bytes. {remedy}"
     if dtype.itemsize > 1 and _is_text(head):
         yield f"it is text. {remedy}"
+
+
+def _guesses(head: bytes, dtype: numpy.dtype[Any], others: int) -> Iterator[str]:
+    if any(_lists_documents(head, size, others) for size in (8, 4)):
+        yield "its numbers only rise, as the offsets of documents do. Give a pattern that leaves the file out"
     for wider in map(numpy.dtype, ("int64", "uint32")):
         if 1 < dtype.itemsize < wider.itemsize and _has_tokens_of(wider.itemsize, head):
             yield f"its tokens have {wider.itemsize} bytes each. Give TokenShards the dtype '{wider}'"
@@ -78,6 +95,27 @@ def _has_offsets(head: bytes, size: int, read: Read) -> bool:
     if offsets[0] < table_bytes or offsets[-1] > size or (numpy.diff(offsets) < 0).any():
         return False
     return int.from_bytes(read(table_bytes - 4, table_bytes), "little") == size
+
+
+def _lists_documents(head: bytes, size: int, others: int) -> bool:
+    """Whether its words of this size can be places within the other shards. Made-up tokens may count up too."""
+    words = numpy.frombuffer(head, f"<u{size}", len(head) // size)
+    if len(words) < _FEWEST_DOCUMENTS or words[-1] > others or (words[1:] < words[:-1]).any():
+        return False
+    lengths = numpy.diff(words)
+    is_fixed = lengths.min() == lengths.max()
+    return bool(_SHORTEST_FIXED <= lengths[0] < 1 << 16 if is_fixed else numpy.median(lengths) > 1)
+
+
+def _is_a_tfrecord(head: bytes) -> bool:
+    """It has no magic bytes, but begins with a length and the masked CRC-32C of that."""
+    crc = 0xFFFFFFFF
+    for byte in head[:8]:
+        crc ^= byte
+        for _ in range(8):
+            crc = crc >> 1 ^ 0x82F63B78 * (crc & 1)
+    crc ^= 0xFFFFFFFF
+    return head[8:12] == struct.pack("<I", ((crc >> 15 | crc << 17) + 0xA282EAD8) & 0xFFFFFFFF)
 
 
 def _is_text(head: bytes) -> bool:
