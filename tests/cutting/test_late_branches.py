@@ -1,5 +1,6 @@
 """What `forward` first does after step 1 has had no comparison in the preflight. It is right, or stops the run."""
 
+import dataclasses
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
@@ -12,7 +13,7 @@ from torch import Tensor
 from tests.cutting.test_ordinary import assert_follows_its_plain_loop
 from tests.cutting.test_refusals import job_with
 from tests.cutting.test_styles import cut, initial_state, plain_loop, whole_model
-from tests.jobs import late_modules
+from tests.jobs import late_modules, ordinary
 from tests.jobs.modules import WIDTH, Base, Block
 from tests.support import inprocess
 from unbroken import current_step
@@ -22,6 +23,17 @@ from unbroken.errors import UnbrokenError
 @pytest.mark.parametrize("name", late_modules.MODELS)
 def test_a_module_with_a_late_branch_follows_its_own_plain_loop(name: str) -> None:
     assert_follows_its_plain_loop(late_modules.job(name))
+
+
+@pytest.mark.parametrize("name", ["loss by queue", "mask by attribute", "prepares by hooks"])
+def test_it_does_so_too_if_each_pass_runs_again_for_the_backward_pass(name: str) -> None:
+    assert_follows_its_plain_loop(dataclasses.replace(late_modules.job(name), activation_checkpointing=True))
+
+
+def test_modernbert_takes_a_later_batch_with_padding() -> None:
+    sizes = {"hidden_size": 32, "intermediate_size": 32, "num_hidden_layers": 4, "num_attention_heads": 4}
+    settings = sizes | {"local_attention": 4, "cls_token_id": 2, "sep_token_id": 2}
+    assert_follows_its_plain_loop(ordinary.transformers_job("ModernBertForMaskedLM", settings))
 
 
 class OwnGenerator(Base):
@@ -193,6 +205,20 @@ class KeepsAScaleInADictionary(Base):
             block.shared = shared
 
 
+class Rescales(late_modules.Prepares):
+    """For one batch it makes a new table, and changes either that table's values or a setting for good."""
+
+    def __init__(self, way: str) -> None:
+        super().__init__(way)
+        self.table = torch.ones(2, WIDTH)
+
+    def forward(self, tokens: Tensor) -> Tensor:
+        if len(tokens) == 1 and current_step() == 2:
+            self.table = torch.full((2 + (self.way != "tensor"), WIDTH), 1.0 if self.way == "setting" else 2.0)
+            self.blocks[0].is_on = self.way != "setting"
+        return self.head(self.body(self.embed(tokens) * self.table[0]))
+
+
 class Swallows(Base):
     class Inner(Block):
         def forward(self, x: Tensor) -> Tensor:
@@ -218,9 +244,12 @@ class Swallows(Base):
         (ChangesANumberForGood, "not by what a module or an earlier pass has left behind"),
         (KeepsAScale, "reads blocks.0.shared.scale, which an earlier pass has left"),
         (KeepsAScaleInADictionary, "reads blocks.0.shared, which an earlier pass has left"),
+        (partial(Rescales, "tensor"), "leaves table changed"),
+        (partial(Rescales, "table"), "leaves table changed"),
+        (partial(Rescales, "setting"), "leaves blocks.0.is_on changed"),
         (Swallows, "attribute blocks.0.size, which only another layer has set"),
     ],
-    ids=["generator", "hook", "switch", "number", "scale", "dictionary", "except"],
+    ids=["generator", "hook", "switch", "number", "scale", "dictionary", "tensor", "table", "beside a table", "except"],
 )
 def test_what_no_log_can_carry_stops_the_run(model: Callable[[], Base], reason: str) -> None:
     job = cut(job_with(model))

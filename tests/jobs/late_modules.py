@@ -169,6 +169,15 @@ class LateHead(Base):
         return logits + self.early_head(states[1]) if is_late() else logits
 
 
+class SelfConditioning(Base):
+    def body(self, x):
+        if current_step() % 3 == 0:
+            with torch.no_grad():
+                guess = super().body(x)
+            x = x + guess
+        return super().body(x)
+
+
 class Scale:
     value = 1.0
 
@@ -299,6 +308,7 @@ MODELS = {
     "shared choice": partial(SharesWithLaterBlocks, False),
     "labels in an object": LabelsInAnObject,
     "blocks return objects": BlocksReturnObjects,
+    "self-conditioning": SelfConditioning,
     "late head": LateHead,
     **{f"prepares by {way}": partial(Prepares, way) for way in ("method", "switch", "hooks")},
     "hooks for a while": HooksForAWhile,

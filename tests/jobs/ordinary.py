@@ -95,6 +95,20 @@ class LogsInForward(Base):
         return logits
 
 
+class LogsToAGlobal(Base):
+    class Inner(Block):
+        def forward(self, x):
+            TIMES["spread"] = x.detach().std()
+            return super().forward(x)
+
+    def __init__(self):
+        super().__init__(self.Inner)
+
+    def forward(self, tokens):
+        TIMES["tokens"] = tokens.numel()
+        return super().forward(tokens)
+
+
 class WatchesActivations(Base):
     def __init__(self):
         super().__init__()
@@ -107,10 +121,11 @@ class WatchesActivations(Base):
 
 
 class Table(nn.Module):
-    """It grows with the longest input."""
+    """It grows with the longest input, or is made again for each other length."""
 
-    def __init__(self, length=4):
+    def __init__(self, length, is_exact=False):
         super().__init__()
+        self.is_exact = is_exact
         self.grow(length)
 
     def grow(self, length):
@@ -118,7 +133,7 @@ class Table(nn.Module):
         self.register_buffer("waves", torch.arange(length * WIDTH).view(length, WIDTH).sin(), persistent=False)
 
     def forward(self, x):
-        if x.shape[1] > self.length:
+        if x.shape[1] > self.length or (self.is_exact and x.shape[1] < self.length):
             self.grow(x.shape[1])
         return x + self.waves[: x.shape[1]]
 
@@ -130,7 +145,7 @@ class GrowsATable(Base):
 
     def __init__(self, where):
         super().__init__(Block if where == "model" else self.Inner)
-        shared = Table(6)
+        shared = Table(5, is_exact=where == "blocks, by length")
         for owner in [self] if where == "model" else self.blocks:
             owner.table = Table(6) if where == "block" else shared
 
@@ -171,14 +186,19 @@ class PreparesItsBlocks(Base):
 
     length = None
 
-    def __init__(self):
+    def __init__(self, length=None):
         super().__init__(self.Inner)
+        if length:
+            self.prepare(length)
+
+    def prepare(self, length):
+        self.length = length
+        for block in self.blocks:
+            block.waves = torch.arange(length)[:, None].cos()
 
     def body(self, x):
         if x.shape[1] != self.length:
-            self.length = x.shape[1]
-            for block in self.blocks:
-                block.waves = torch.arange(self.length)[:, None].cos()
+            self.prepare(x.shape[1])
         return super().body(x)
 
 
@@ -190,12 +210,17 @@ LOGGING = {
     "shared meter": partial(SharesAMeter, 1),
     "late shared meter": partial(SharesAMeter, 2),
     "logs in forward": LogsInForward,
+    "logs to a global": LogsToAGlobal,
     "watches activations": WatchesActivations,
 }
 CACHING = {
-    **{f"table of the {where}": partial(GrowsATable, where) for where in ("model", "block", "blocks")},
+    **{
+        f"table of the {where}": partial(GrowsATable, where)
+        for where in ("model", "block", "blocks", "blocks, by length")
+    },
     **{f"mask in a {way}": partial(CachesItsMask, way) for way in ("attribute", "dictionary", "function")},
     "prepares its blocks": PreparesItsBlocks,
+    "prepares its blocks later": partial(PreparesItsBlocks, 5),
 }
 
 _DECODER = {"hidden_size": 32, "intermediate_size": 32, "num_hidden_layers": 3, "num_attention_heads": 4}
@@ -205,8 +230,8 @@ _BART = {"d_model": 32, "encoder_layers": 2, "decoder_layers": 3, "encoder_ffn_d
 _T5 = {"d_model": 32, "d_kv": 8, "d_ff": 32, "num_layers": 2, "num_heads": 4, "decoder_start_token_id": 0}
 TRANSFORMERS = {
     "LlamaForCausalLM": _GROUPED,
-    "Qwen3ForCausalLM": _GROUPED,
-    "MixtralForCausalLM": _GROUPED | {"num_local_experts": 3},
+    "Qwen3ForCausalLM": _GROUPED | {"output_hidden_states": True},
+    "MixtralForCausalLM": _GROUPED | {"num_local_experts": 3, "output_router_logits": True},
     "GPT2LMHeadModel": {"n_embd": 32, "n_layer": 3, "n_head": 4, "resid_pdrop": 0.0, "embd_pdrop": 0, "attn_pdrop": 0},
     "MambaForCausalLM": {"hidden_size": 16, "num_hidden_layers": 3, "state_size": 4},
     "BertForMaskedLM": _ENCODER,

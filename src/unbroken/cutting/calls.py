@@ -137,7 +137,7 @@ class Observer(TorchFunctionMode):
     def on_call(self, call: Call) -> Any:
         raise NotImplementedError
 
-    def on_constant(self, operands: Sequence[Tensor]) -> None:
+    def on_constant(self, operands: Sequence[Tensor], args: Sequence[Any]) -> None:
         """Before an operation that is no call."""
 
     def keeps_checkpoints(self) -> bool:
@@ -180,7 +180,7 @@ class Observer(TorchFunctionMode):
             return func(*args, **kwargs)
         operands = tensors_in(_with_values(name, args, kwargs))
         if self._is_in_a_call or not (_is_random(name) or any(map(self._is_variable, operands))):
-            self.on_constant(operands)
+            self.on_constant(operands, args)
             is_unset = name in _UNSET and not self._is_in_a_call  # It may be passed on before it is full.
             return func(*args, **kwargs).zero_() if is_unset else func(*args, **kwargs)
         self._is_in_a_call = True

@@ -10,6 +10,7 @@ other place is *late*. If it goes into the log, it is undone before the next pas
 
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial
+from itertools import chain
 from numbers import Number
 from typing import Any
 
@@ -31,10 +32,10 @@ from unbroken.cutting.objects import (
 from unbroken.cutting.outline import Outline, Role
 from unbroken.cutting.reach import ARGUMENTS, Change, Node
 from unbroken.cutting.shell import refusal
-from unbroken.cutting.state import State, has_grown, is_shared, tensors_added
+from unbroken.cutting.state import State, caches_among, is_shared, tensors_added
 from unbroken.cutting.undoing import Journal
 from unbroken.cutting.unknown import Unknown
-from unbroken.cutting.values import FEW_ELEMENTS, Sources, Values, names_for, tensors_within, whole_of
+from unbroken.cutting.values import FEW_ELEMENTS, PLAIN, Sources, Values, names_for, tensors_within, whole_of
 from unbroken.numerics.update.contents import container_of, items_of, pairs_of, set_items
 
 OTHER_WAY = "on a branch that the first micro-batch did not take, it uses"
@@ -48,6 +49,9 @@ class Changes:
         self._hidden, self._at_start = journal.hidden, state.reach.finder()
         self.kept: set[str | None] = set()
         """The names of values that go on to the end."""
+        for place in chain.from_iterable(outline.places.values()) if state.passes == 1 else ():
+            if outline.roles[name_of(place)] is Role.VARIABLE:
+                state.built[place] = follow(state.model, place, self._hidden.unwrap)
 
     # The layer's own calls.
 
@@ -59,7 +63,7 @@ class Changes:
         """Adds the changes in the model. `is_open` says whether `forward` may yet read what it did not in the trial."""
         known, late = self._for_the_log(effects, unit, is_open)
         has_tensors = any(tensors_added(one, effects.in_model) for one in late)
-        may_be_kept = torch.is_grad_enabled() and not any(map(has_grown, late))
+        caches = set(map(id, caches_among(late, may_shrink=True)))
         for change in known:
             self._journal.note_carried(change, False)
         logged = []
@@ -67,11 +71,13 @@ class Changes:
             is_number = change.name is not None and self._may_be_a_count_or_a_time(change, change.new, has_tensors)
             if not (is_number and is_fraction(change.new)):  # That changes in every pass, with no undoing.
                 has_gradient = any(one.grad_fn for one in tensors_added(change, effects.in_model))
-                self._journal.note_carried(change, may_be_kept and not has_gradient)
+                may_be_kept = torch.is_grad_enabled() and not (has_gradient or id(change) in caches)
+                self._journal.note_carried(change, may_be_kept)
             if change.name and is_number:
                 effects.hide(change.node, change.name)
             else:
                 logged.append(self._without_times(change))
+        logged += self._without_a_new_tensor(unit, known) if is_open else []
         for change in self._in_order(known + logged, unit):
             if change.is_in_place and isinstance(change.node.thing, Tensor) and self._at_start(change.node.thing):
                 self._refuse_if_another_layer_has(change, unit)
@@ -95,6 +101,18 @@ class Changes:
             elif role is None and (has_gradient or self._may_be_read(change, unit)):
                 late.append(change)
         return known, late
+
+    def _without_a_new_tensor(self, unit: str, known: Sequence[Change]) -> list[Change]:
+        """An attribute that got a tensor in the trial may now be None. Another pass's tensor counts as not there."""
+        found, done = [], {one.place for one in known}
+        for place in self._outline.places.get(unit, ()):
+            if place in self._state.built and place not in done:
+                owner = follow(self._state.model, place[:-1], self._hidden.unwrap)
+                value = get_attribute(owner, place[-1])
+                value = self._state.built[place] if isinstance(self._hidden.unwrap(value), Tensor) else value
+                if type(value) in PLAIN and not is_fraction(value):
+                    found.append(Change(Node(owner, place[:-1], None, 0), place[-1], MISSING, value))
+        return found
 
     def _may_be_a_count_or_a_time(self, change: Change, value: Any, has_tensors: bool) -> bool:
         """Beside a tensor, a whole number is rather its size."""
@@ -146,7 +164,7 @@ class Changes:
                 left = "a tensor with a gradient"
             elif issubclass(type(value), Number) and (is_named or not isinstance(key, str)):
                 left = f"the number `{key}`" if is_named else "a number"
-            elif tensors and (is_named or not tensors[0].ndim):
+            elif tensors and (is_named or not (tensors[0].ndim or isinstance(key, str))):
                 left = "a tensor"
             else:
                 continue
@@ -164,7 +182,7 @@ class Changes:
 
     def find(self, path: Sequence[str], args: Sequence[Any], kwargs: Mapping[str, Any]) -> Any:
         if path[:1] in ([ARGUMENTS], (ARGUMENTS,)):
-            return follow((tuple(args), dict(kwargs)), path[1:], self._hidden.unwrap)
+            return follow(self._state.given_to(args, kwargs), path[1:], self._hidden.unwrap)
         return follow(self._state.model, path, self._hidden.unwrap)
 
     def apply(

@@ -26,7 +26,7 @@ class Effects:
     """One call's changes, for its entry in the log. Make it before the call."""
 
     def __init__(self, state: State, args: Sequence[Any], kwargs: Mapping[str, Any]) -> None:
-        self._state, self._arguments = state, (tuple(args), dict(kwargs))
+        self._state, self._arguments = state, state.given_to(args, kwargs)
         self._given = Reach({(ARGUMENTS,): self._arguments}, without=state.reach.finder())
         self._in_arguments, self.in_model = self._given.finder(), state.reach.finder()
         self.operations: list[Any] = []

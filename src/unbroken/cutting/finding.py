@@ -6,6 +6,7 @@ import sys
 import traceback
 from collections import Counter
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from itertools import pairwise
@@ -40,6 +41,7 @@ from unbroken.step_number import at_step
 from unbroken.torch_private import tree_map_only
 
 _LISTS = (nn.ModuleList, nn.ModuleDict, nn.Sequential)
+_EARLY_STEPS = 2, 3, 4
 _HIDDEN = (
     "Its modules can give each other only their arguments and results, or values in the model's attributes. "
     "And a value must not leave PyTorch between them, as for NumPy or TorchScript"
@@ -141,7 +143,12 @@ def _find_outline(model: Model, pieces: Pieces) -> Outline:
         return trial
 
     trial = run_trial()
-    outline = trial.with_values(trial.with_values(trial.outline(), "passes_on"), "passes_on_in_eval")
+    outline = trial.outline()
+    if trial.may_always_branch and job_revision(job) > LAST_UNCOMPARED:  # A stored run keeps its layers.
+        outline = _with_later_rounds(
+            model, pieces.hollow(replace(outline, calls_init_weights=calls_init_weights)), outline
+        )
+    outline = trial.with_values(trial.with_values(outline, "passes_on"), "passes_on_in_eval")
     if job.eval_dataset is not None:
         with eval_mode(hollow.model):
             outline = run_trial().with_values(outline, "passes_on_in_eval")
@@ -152,12 +159,28 @@ def _find_outline(model: Model, pieces: Pieces) -> Outline:
     return _Comparison(model, pieces, trial, outline).run()
 
 
+def _with_later_rounds(model: Model, hollow: Hollow, outline: Outline) -> Outline:
+    """Some steps may go through the blocks more often, as in self-conditioning. Each round needs layers of its own."""
+    anatomy = Anatomy(hollow.model, outline.blocks)
+    for step in _EARLY_STEPS:
+        trial = Trial(hollow, anatomy, outline.blocks, partial(_seed, model, step=step))
+        # If such a step cannot be cut, the run says so when it gets there.
+        with suppress(UnbrokenError), at_step(step), model.calls("the model's `forward`", f"at step {step}"):
+            model.in_precision(trial.run)(_first_inputs(model), lambda _: None)
+            later = trial.outline()
+            rounds = iter(layer.block for layer in later.layers)
+            if len(later.layers) > len(outline.layers) and all(layer.block in rounds for layer in outline.layers):
+                outline = replace(later, units=tuple(dict.fromkeys(later.units + outline.units)), first_inputs="")
+    return outline
+
+
 def _first_inputs(model: Model) -> Sequence[Any]:
     return load_batch(model, model.order, 1, 0).inputs
 
 
-def _seed(model: Model, number: int) -> None:
-    with model.calls("the model's `forward`", "at step 1", "cut", number):  # This also shows that it has not hung.
+def _seed(model: Model, number: int, step: int = 1) -> None:
+    """This also shows that it has not hung."""
+    with model.calls("the model's `forward`", f"at step {step}", "cut", number, step):
         pass
 
 

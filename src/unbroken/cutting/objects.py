@@ -122,7 +122,7 @@ def children_of(thing: Any) -> dict[str, Any]:
         return {"__self__": thing.__self__, "__func__": thing.__func__}
     if kind is partial:
         return {"func": thing.func, "args": thing.args, "keywords": thing.keywords}
-    has_attributes = kind in (CellType, ContextVar) or isinstance(thing, type | ModuleType) or is_plain_class(kind)
+    has_attributes = kind is CellType or isinstance(thing, type | ModuleType) or is_plain_class(kind)
     found = own_attributes(thing) if has_attributes or isinstance(thing, nn.Module) else {}
     if not (container_of(kind) or issubclass(kind, tuple)) or len(thing) > MOST_ITEMS or issubclass(kind, set):
         return found

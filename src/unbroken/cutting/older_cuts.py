@@ -57,7 +57,7 @@ class OlderCuts:
         """Takes the changes that the call has put into the log."""
         for path, name, place, kind, *form in operations:
             _stop_if(kind in ("write", "seed"))
-            if path[:1] != (ARGUMENTS,) and _has_a_tensor(form) and not _has_grown(operations):
+            if path[:1] != (ARGUMENTS,) and _has_a_tensor(form) and not _is_resized(operations):
                 _stop_if(not self._was_logged(call, place, path if name else path[:-1], None if name else path))
 
     def _was_logged(self, call: Call, place: str, owner_path: Sequence[str], container: Sequence[str] | None) -> bool:
@@ -81,8 +81,8 @@ class OlderCuts:
         _stop_if(has_put_something_back or _has_any(tensors_within(output), self._exact, tensors_in(output)))
 
 
-def _has_grown(operations: Sequence[Any]) -> bool:
-    """Each layer used to fill its own copy of a table, whose size is noted beside it."""
+def _is_resized(operations: Sequence[Any]) -> bool:
+    """Each layer used to make its own copy of a table, whose size is noted beside it."""
     return any(kind == "set" and type(rest[0]) is int for _, _, _, kind, *rest in operations)
 
 

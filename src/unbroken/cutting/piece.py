@@ -170,7 +170,7 @@ class Piece(nn.Module):
     def forward(self, *inputs: Any) -> Any:
         if (state := _STATES.get(self)) is None:
             state = _STATES[self] = State(self._anatomy.model, self._outline.blocks)
-        state.undo_last_pass()
+        state.begin_pass()
         for name, path in self._held.items():  # A tied weight has been replaced since the layer was built.
             tensor = attrgetter(name)(self)
             if tensor is not self._anatomy.tensors[path] and isinstance(tensor, Tensor):

@@ -94,7 +94,7 @@ class Replay(Observer):
         """How many entries of the log have been used."""
         self._received: Mapping[str, Tensor] = {}
         self._passed: Passed | None = None
-        self._state, self._journal = state, Journal(state, outline, self._is_last)
+        self._state, self._journal = state, Journal(state, outline)
         self._changes: Changes
         self._refusal = partial(refusal, anatomy.model)
         self._misuse = partial(self._refusal, _UNSEEN_USE)
@@ -133,13 +133,15 @@ class Replay(Observer):
         with self._unseen():
             self._journal.begin()
             self._changes = Changes(self._state, self._journal, self._outline, self._index, self.values)
+        is_whole = False
         try:
             output = self.anatomy.model(*args, **kwargs)
+            is_whole = self._is_last
             with self._unseen():
                 return self._passed or self._at_the_end(output)
         finally:
             with self._unseen():
-                self._journal.end()
+                self._journal.end(is_whole)
                 if self._marks:
                     self._marks.end()
 
@@ -149,6 +151,7 @@ class Replay(Observer):
         self._require(tensors_in(output))
         if self._is_last:
             self._backward_reads.check(self._refusal)
+            self._journal.refuse_what_was_used_again()
             if self._older:
                 self._older.at_the_end(output, self._journal.has_put_something_back())
             return output
@@ -203,7 +206,9 @@ class Replay(Observer):
         with self._journal.hidden.shown():
             return self._make_own(call, key)
 
-    def on_constant(self, operands: Sequence[Tensor]) -> None:
+    def on_constant(self, operands: Sequence[Tensor], args: Sequence[Any]) -> None:
+        if self._is_last and self._answered < len(self._log):
+            self._journal.note_use((*operands, *args))
         self._require(operands)
 
     def keeps_checkpoints(self) -> bool:
@@ -257,6 +262,7 @@ class Replay(Observer):
             self._older.answered(call)
         if self._is_last:
             self._backward_reads.note(self._layer, call)
+            self._journal.note_use((*call.operands, *call.args, *call.kwargs.values()))
         if call.is_unit:
             self._journal.refuse_what_was_meant_to_stay(name, prepared)
         for generator, state in zip(call.generators(), states, strict=True):

@@ -1,11 +1,15 @@
 """The objects of one copy of the model from pass to pass, and who could read a change in them."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from contextvars import copy_context
 from functools import cached_property
 from types import CellType
+from typing import Any
 
+import torch
 from torch import Tensor, nn
 
+from unbroken.accumulating import collector
 from unbroken.cutting.named_code import code_of
 from unbroken.cutting.objects import Path, are_same, get_attribute, name_of, path_of, set_attribute
 from unbroken.cutting.reach import GLOBALS, Change, Finder, Node, Reach
@@ -22,12 +26,16 @@ class State:
         self.model, self._blocks = model, blocks
         self._modules = {path_of(path): module for path, module in model.named_modules()}
         self.reach = Reach(self._modules, has_globals=True)
-        self.passes = 0
+        self.passes, self._context = 0, copy_context()
         self.to_undo: list[Change] = []
         self.to_hide: list[Change] = []
         """Those among them that a pass must not read before it has set them: a plain loop would have kept them."""
         self.standing: dict[tuple[Node, str | None], Change] = {}
         """In the last layer: the late changes that `forward` has not put back."""
+        self.caches: set[tuple[Node, str | None]] = set()
+        """Those of them that are `caches_among` their pass's changes."""
+        self.built: dict[Path, Any] = {}
+        """What each place with `Role.VARIABLE` held before the first pass."""
 
     @cached_property
     def named(self) -> frozenset[str]:
@@ -52,12 +60,19 @@ class State:
         is_the_model_s = isinstance(change.node.thing, nn.Module) and _is_above(change.node.path, unit)
         return leads_to(unit, change.node) and (not is_the_model_s or change.name in self._named_in_blocks)
 
+    def given_to(self, args: Sequence[Any], kwargs: Mapping[str, Any]) -> tuple[Any, ...]:
+        """What `forward` has put into a `ContextVar` counts as an argument. transformers collects outputs so."""
+        context = copy_context().items()
+        new = {key.name: one for key, one in context if key is not collector and self._context.get(key) is not one}
+        return tuple(args), dict(kwargs), new
+
     def is_named(self, place: Path) -> bool:
         return name_of(place).rpartition(".")[2] in self.named
 
-    def undo_last_pass(self) -> None:
+    def begin_pass(self) -> None:
         self.undo(self.to_undo)
         self.to_undo, self.passes = [], self.passes + 1
+        self._context = copy_context()
 
     def undo(self, changes: Iterable[Change]) -> None:
         """Unless something else has been put there since."""
@@ -104,13 +119,36 @@ def is_saved(change: Change) -> bool:
     return name in dict(owner.named_buffers(recurse=False)) and is_persistent(owner, name)
 
 
-def has_grown(change: Change) -> bool:
-    """Whether a table has become larger, or a dictionary has got one for another size."""
-    if change.name is None:
-        added = [one for one in change.added() if type(one) is Tensor]
-        is_by_size = isinstance(change.node.thing, dict) and not any(type(key) is str for key in change.node.thing)
-        return is_by_size and bool(added) and not any(one.grad_fn for one in added)
-    return type(change.old) is type(change.new) is Tensor and change.new.numel() > change.old.numel()
+def is_resized(change: Change) -> bool:
+    return type(change.old) is type(change.new) is Tensor and change.new.shape != change.old.shape
+
+
+def caches_among(changes: Collection[Change], may_shrink: bool = False) -> list[Change]:
+    """The tables that have only been extended, the whole numbers that note their sizes, and dictionaries by size.
+
+    A table that `may_shrink` is made again for each other size, so no pass gets another's.
+    """
+    tables = [one for one in changes if is_resized(one)]
+    tables = [one for one in tables if _is_extended(one) or (may_shrink and one.new.numel() < one.old.numel())]
+    sizes = {size for one in tables for size in one.new.shape}
+    notes = [one for one in changes if type(one.new) is int and one.new in sizes]
+    return [*tables, *notes, *filter(_has_a_table_for_a_size, changes)]
+
+
+def _is_extended(change: Change) -> bool:
+    old, new = change.old, change.new
+    if (old.ndim, old.dtype, old.device) != (new.ndim, new.dtype, new.device) or new.grad_fn:
+        return not old.numel()
+    start = new[tuple(slice(size) for size in old.shape)]
+    return not old.numel() or (start.shape == old.shape and torch.allclose(start, old))
+
+
+def _has_a_table_for_a_size(change: Change) -> bool:
+    thing = change.node.thing
+    if change.name is not None or not isinstance(thing, dict) or any(type(key) is str for key in thing):
+        return False
+    added = [one for one in change.added() if type(one) is Tensor]
+    return bool(added) and not any(one.grad_fn for one in added)
 
 
 def tensors_added(change: Change, known: Finder) -> list[Tensor]:

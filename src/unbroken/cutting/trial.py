@@ -80,7 +80,7 @@ class Trial(Observer):
         """The tensors within calls that depend on the batch or on a parameter."""
         self._state = TrialState(model, blocks, self.values, self._is_variable_within)
         self._generators: object = None
-        self._first_inputs, self._has_used_chance, self._asked_in_calls, self._may_always_branch = "", False, 0, False
+        self._first_inputs, self._has_used_chance, self._asked_in_calls, self.may_always_branch = "", False, 0, False
 
     def run(self, inputs: Sequence[Any], loss: Callable[[Any], object]) -> None:
         """Ends `calls` with one that stands for the model's output."""
@@ -96,7 +96,7 @@ class Trial(Observer):
         end.results = hashes_of(output)
         if set(map(id, tensors_within(output))) - set(map(id, tensors_in(output))):
             self._try_the_loss(end, loss, output)
-        self._may_always_branch |= times_asked() - asked > self._asked_in_calls
+        self.may_always_branch |= times_asked() - asked > self._asked_in_calls
         self._release()
 
     def _try_the_loss(self, end: Seen, loss: Callable[[Any], object], output: Any) -> None:
@@ -145,10 +145,10 @@ class Trial(Observer):
         seen.results = hashes_of(result)
         is_a_value = type(result) in (bool, int, float, list, numpy.ndarray) and not seen.results
         seen.may_branch = is_a_value and not call.is_unit and call.name not in _NOT_OF_THE_VALUES
-        self._may_always_branch |= seen.may_branch and self._has_used_chance
+        self.may_always_branch |= seen.may_branch and self._has_used_chance
         return result
 
-    def on_constant(self, operands: Sequence[Tensor]) -> None:
+    def on_constant(self, operands: Sequence[Tensor], args: Sequence[Any]) -> None:
         if self._current:
             known = set(self._current.values)
             self._use(self._current, operands)
@@ -289,7 +289,7 @@ class Trial(Observer):
             for one, names in zip(outline.layers, crossing, strict=True)
         )
         branches = [layer for (layer, _), seen in zip(keys, self.calls, strict=True) if seen.may_branch]
-        last_branch = len(crossing) if self._may_always_branch else max([outline.last_branch, *branches])
+        last_branch = len(crossing) if self.may_always_branch else max([outline.last_branch, *branches])
         used = set[str]().union(*(seen.values for seen in self.calls))
         outline = self._state.with_roles(outline, used, set[str]().union(*(seen.hidden_values for seen in self.calls)))
         return msgspec.structs.replace(outline, layers=tuple(layers), seen=known, last_branch=last_branch)

@@ -5,24 +5,26 @@ undone, apart from the places that were still changed at the end of the trial. T
 refuses the job if a change was meant to stay. A call's late changes are undone if they are in the log: see changes.py.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from functools import partial
 from typing import Any
 
-from torch import nn
+import torch
+from torch import Tensor, nn
 
 from unbroken.cutting.hidden import Hidden
 from unbroken.cutting.objects import (
     MISSING,
     are_same,
     get_attribute,
+    is_fraction,
     name_of,
     path_of,
 )
 from unbroken.cutting.outline import Outline
 from unbroken.cutting.reach import Change, Node
 from unbroken.cutting.shell import refusal
-from unbroken.cutting.state import State, has_grown, is_saved, leads_to
+from unbroken.cutting.state import State, caches_among, is_resized, is_saved, leads_to
 from unbroken.cutting.unknown import Unknown
 from unbroken.numerics.state import SCALARS
 from unbroken.numerics.update.contents import items_of
@@ -33,8 +35,8 @@ _Key = tuple[Node, str | None]
 class Journal:
     """Of one pass of one layer."""
 
-    def __init__(self, state: State, outline: Outline, is_last: bool) -> None:
-        self._state, self._outline, self._is_last = state, outline, is_last
+    def __init__(self, state: State, outline: Outline) -> None:
+        self._state, self._outline = state, outline
         self.hidden = Hidden()
         self._late: dict[_Key, Change] = {}
         """From the first old value to the last new one."""
@@ -47,6 +49,9 @@ class Journal:
         self.carried: set[str] = set()
         """The places of the changes in the log."""
         self._to_hide: dict[_Key, None] = {}
+        self._left: dict[int, tuple[str, Any]] = {}
+        """By `id`: the place of each tensor and fraction that an earlier `forward` has left, and that value."""
+        self._used: set[str] = set()
 
     def begin(self) -> None:
         state = self._state
@@ -54,8 +59,13 @@ class Journal:
             reason = f"it reads {name_of(change.place)}, which an earlier pass has left. Set that in every pass"
             self.hidden.hide_change(change, partial(Unknown, partial(refusal, state.model, reason)))
         state.reach.changes()
+        for key, change in state.standing.items():
+            now, place = self._now(change), name_of(change.place)
+            if not (key in state.caches or place in self._outline.resets or _is_as_before(change, now)):
+                self._left |= {id(one): (place, one) for one in ([now] if is_fraction(now) else _tensors_of(now))}
 
-    def end(self) -> None:
+    def end(self, is_whole: bool) -> None:
+        """`is_whole` says that `forward` has run to its end in the last layer. A checkpoint may cut that short too."""
         self.note_forward_s_changes()
         state = self._state
         unset = [one for one in state.to_hide if self.hidden.is_in(one) and (one.node, one.name) not in self._to_hide]
@@ -63,12 +73,11 @@ class Journal:
         self.hidden.show_all()
         undone = [one for one in self._late.values() if name_of(one.place) in self.carried]
         own = {key: self._late[key] for key in self._prepared if name_of(self._late[key].place) not in self.carried}
-        if not self._is_last:
+        if not is_whole:
             undone += own.values()
-        elif any(map(has_grown, own.values())):  # A cache, with whatever notes its size.
-            state.standing = {key: one for key, one in state.standing.items() if key not in own}
         else:
             state.standing = own | state.standing
+            state.caches.update((one.node, one.name) for one in caches_among(own.values()))
         # The backward pass may still read an attribute. But other layers in this process share the globals, and an
         # evaluation would save and restore a mode.
         state.undo(one for one in undone if one.is_global or one.name == "training")
@@ -97,20 +106,39 @@ class Journal:
         return key
 
     def prepared_for(self, unit: str) -> list[str]:
-        """The places of the late changes that `forward` has made to what this unit leads to."""
-        changes = (self._late[key] for key in self._prepared if leads_to(path_of(unit), key[0]))
+        """The places of the late changes that `forward` has made to what this unit leads to, or to a tensor."""
+        own = (self._late[key] for key in self._prepared)
+        changes = (one for one in own if leads_to(path_of(unit), one.node) or _tensors_of(one.new))
         places = {name_of(one.place) for one in changes if not are_same(one.old, one.new)}
         return sorted(places - self.carried)
+
+    def _now(self, change: Change) -> Any:
+        thing = change.node.thing
+        return items_of(thing) if change.name is None else self.hidden.unwrap(get_attribute(thing, change.name))
+
+    def note_use(self, values: Iterable[Any]) -> None:
+        """In the last layer: the arguments of an operation that an earlier layer has run too."""
+        self._used.update(self._left[id(one)][0] for one in values if id(one) in self._left)
+
+    def refuse_what_was_used_again(self) -> None:
+        """At the end of the last layer. The others had no such tensor or number, unless they have made it anew."""
+        for place in sorted(self._used - self._prepared_earlier):
+            raise self._stays(place)
+
+    def _stays(self, place: str) -> Exception:
+        reason = f"its `forward` leaves {place} changed for later passes, which other workers would not see"
+        return refusal(self._state.model, f"{reason}. Set it in every pass, by the input or `current_step()`")
 
     def refuse_what_was_meant_to_stay(self, unit: str, prepared: Sequence[str]) -> None:
         """In a plain loop the unit would still have such a change, but its own layer has undone that."""
         self._prepared_earlier.update(prepared)
         for (node, name), change in self._state.standing.items():
-            now = items_of(node.thing) if name is None else self.hidden.unwrap(get_attribute(node.thing, name))
+            now = self._now(change)
             place = name_of(change.place)
-            if self._state.may_read(path_of(unit), change) and not _is_as_before(change, now) and place not in prepared:
-                reason = f"its `forward` leaves {place} changed for later passes, which other workers would not see"
-                raise refusal(self._state.model, f"{reason}. Set it in every pass, by the input or `current_step()`")
+            is_read = self._state.may_read(path_of(unit), change)
+            is_alike = (node, name) in self._state.caches or _is_as_before(change, now) or place in prepared
+            if is_read and not is_alike:
+                raise self._stays(place)
 
     def has_a_new_setting(self, unit: str) -> bool:
         """For older_cuts.py: whether `forward` has given the unit's objects or hooks something new."""
@@ -125,11 +153,20 @@ class Journal:
         """For older_cuts.py, in the last layer: whether it has done so for a change that an earlier layer saw."""
         self.note_forward_s_changes()
         changes = (*self._late.values(), *self._state.standing.values())
-        return bool(self._prepared_earlier - {name_of(one.place) for one in changes if not _is_as_before(one, one.new)})
+        return bool(
+            self._prepared_earlier
+            - {name_of(one.place) for one in changes if is_resized(one) or not _is_as_before(one, one.new)}
+        )
+
+
+def _tensors_of(value: Any) -> list[Tensor]:
+    return [one for one in (value if type(value) in (tuple, list) else [value]) if type(one) is Tensor]
 
 
 def _is_as_before(change: Change, now: Any) -> bool:
     """An attribute that was not there had its class's value."""
+    if type(now) is type(change.old) is Tensor:  # A table that has been made again.
+        return now is change.old or (now.device == change.old.device and torch.equal(now, change.old))
     has_default = change.old is MISSING and change.name is not None
     default = getattr(type(change.node.thing), str(change.name), MISSING) if has_default else change.old
     return are_same(now, change.old) or are_same(now, default)
