@@ -19,7 +19,7 @@ Only the last was built.
 | A fixed margin of 100 steps | Too few for steps of 5 ms, and half of a short run with steps of 10 s. |
 | Only the notes | A resume on other machines has none. |
 | Only the forecast | It ends with the store's last write. And our audit changes the first step that no worker has applied, as a user may. |
-| **Both** | A small write to the page cache for each step, on the thread that prints. |
+| **Both** | A small write to the page cache for each step, for which only the thread that prints waits. With a new thread for each write that took 280 to 390 µs of processor time, and with one that stays 22 µs. |
 
 ## What stays
 

@@ -1,5 +1,7 @@
 """What `save`, `stop` and `drain` do about a run or a store that is silent. simulation/test_orders.py has the rest."""
 
+import time
+from contextlib import nullcontext
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
@@ -8,7 +10,8 @@ import pytest
 from msgspec.structs import replace
 
 from tests.simulation.store import Files
-from unbroken.checkpoint.ledger import Ledger
+from unbroken.agent.joining import last_stop
+from unbroken.checkpoint.ledger import Ledger, LedgerState
 from unbroken.checkpoint.ledger.changes import End, Launch, Save, Stop
 from unbroken.checkpoint.records.logs import Evidence
 from unbroken.checkpoint.records.orders import Order, OrderBox
@@ -118,3 +121,17 @@ def test_a_superseded_worker_writes_no_evidence(tmp_path: Path, launch: str) -> 
     writer.record_evidence(Evidence("worker", 1, 1, {}, {}, {}, {}))
     writer.close(60.0)
     assert bool(store.list("evidence")) == (launch == LAUNCH.id)
+
+
+@pytest.mark.parametrize(
+    ("stopped_ago", "was_seen", "is_bound"),
+    [(15, True, True), (30, True, False), (5, True, False), (-60, True, False), (-60, False, True), (30, False, True)],
+)
+def test_a_stop_binds_a_starting_host_by_its_first_look_or_else_by_the_clock(
+    stopped_ago: float, was_seen: bool, is_bound: bool
+) -> None:
+    """The host began 20 s ago by its own clock, and first looked at the ledger 10 s ago."""
+    now = time.time()
+    state = LedgerState(stop=Stop("launch", 1, now - stopped_ago))
+    with pytest.raises(last_stop.WasStopped) if is_bound else nullcontext():
+        last_stop.obey(state, now - 20, state if was_seen else LedgerState(), 10)

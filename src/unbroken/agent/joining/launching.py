@@ -163,7 +163,8 @@ class Entrance:
 
     def _obey_a_stop(self, state: LedgerState) -> None:
         if not self._host.is_local:  # `unbroken run` joins no launch, so it can only be a resume.
-            last_stop.obey(state, self._began, self._glimpse.state)
+            first_look = self._glimpse.state
+            last_stop.obey(state, self._began, first_look, time.monotonic() - self._glimpse.at if first_look else 0.0)
 
     def _search_for(self, launch: Launch | None) -> LaunchSearch:
         if self._search is None or self._search.launch != launch:

@@ -10,7 +10,7 @@ The next launch keeps the result in the ledger, since it may end before it has c
 """
 
 import os
-from concurrent.futures import Future, wait
+import queue
 from contextlib import suppress
 from functools import cache, partial
 from pathlib import Path
@@ -26,7 +26,7 @@ from unbroken.checkpoint.records.fingerprints import read_rates
 from unbroken.checkpoint.records.run import Status, last_step, read_run, read_status
 from unbroken.checkpoint.store import Store
 from unbroken.comm.messages import host_of
-from unbroken.comm.optional_work import Pool
+from unbroken.comm.optional_work import in_background
 from unbroken.errors import Refused
 from unbroken.numerics.data_order import DataOrder, first_step_of_another_size
 from unbroken.numerics.digests import digest
@@ -42,12 +42,13 @@ class _Note(msgspec.Struct, frozen=True):
 
 
 class StepNote:
-    """One host's note. It is written in place and never synced, so that a step pays only some microseconds."""
+    """One host's note. It is written in place and never synced, so that it costs a step little."""
 
     def __init__(self, run: str, directory: str, launch: str, host: str, step: int) -> None:
         self._notes, self._host, self._note = _notes(run, directory), host, _Note(launch, _boot(), step)
-        self._file, self._thread = self._notes.open(host), Pool("step-note", 1)
-        self._writing: Future[int] | None = None
+        self._file = self._notes.open(host)
+        self._to_write, self._written = queue.SimpleQueue[bytes](), queue.SimpleQueue[None]()
+        self._is_stuck = self._file is None or not in_background("step-note", partial(self._keep_writing, self._file))
         self._write()
 
     def raise_to(self, step: int) -> None:
@@ -61,9 +62,20 @@ class StepNote:
             self._notes.delete(self._host)
 
     def _write(self) -> None:
-        if self._file is not None and (self._writing is None or self._writing.done()):
-            self._writing = self._thread.submit(partial(os.pwrite, self._file, strict_json.encode(self._note), 0))
-            wait([self._writing], _WRITE_SECONDS)
+        """While one write hangs, no other is begun or awaited."""
+        with suppress(queue.Empty):
+            if self._is_stuck:
+                self._written.get_nowait()
+            self._to_write.put(strict_json.encode(self._note))
+            self._is_stuck = True
+            self._written.get(timeout=_WRITE_SECONDS)
+            self._is_stuck = False
+
+    def _keep_writing(self, file: int) -> None:
+        while True:
+            with suppress(OSError):
+                os.pwrite(file, self._to_write.get(), 0)
+            self._written.put(None)
 
 
 def last_shown(store: Store, state: LedgerState, run: str, directory: str) -> int:

@@ -16,7 +16,7 @@ from unbroken.checkpoint.notes import HostNotes, Notes
 from unbroken.checkpoint.records import in_doubt, logs
 from unbroken.checkpoint.store import Store, StoreError
 from unbroken.comm.messages import Finding
-from unbroken.comm.system import REAL_SYSTEM
+from unbroken.comm.optional_work import begin, in_background
 from unbroken.errors import Refused, UnbrokenError
 from unbroken.events import Failed
 from unbroken.numerics.digests import digest
@@ -95,17 +95,18 @@ def note(places: Sequence[Notes], unmarked: Unmarked) -> Callable[[], None]:
     """Starts to write the notes, each on a thread since any place may hang. Returns the function that deletes them."""
     data, is_marked = strict_json.encode(unmarked), threading.Event()
 
-    def keep(notes: Notes) -> None:
+    def keep(notes: Notes, _: object) -> None:
         notes.write(name := digest(data), data)
         is_marked.wait()
         notes.delete(name)
 
     def delete() -> None:
         is_marked.set()
-        for thread in threads:
-            thread.join(_DELETE_SECONDS)
+        for work in keeping:
+            with suppress(OSError):
+                work.outcome(_DELETE_SECONDS)
 
-    threads = [REAL_SYSTEM.start("note", partial(keep, notes)) for notes in places]
+    keeping = [begin("note", partial(keep, notes)) for notes in places]
     return delete
 
 
@@ -141,7 +142,7 @@ def deliver_in_the_background(notes: Notes, store: Store) -> None:
                     return deliver(notes, store)
                 time.sleep(_RETRY_SECONDS)
 
-    REAL_SYSTEM.start("note", keep_trying)
+    in_background("note", keep_trying)
 
 
 def refuse_if_noted(notes: Notes, store: Store) -> None:
