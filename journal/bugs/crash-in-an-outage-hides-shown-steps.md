@@ -2,7 +2,7 @@
 
 Severity: wrong result. Status: a limit.
 
-**How it would show.** The store is away, the run shows further steps, and all hosts die. A machine that has no note of those steps then resumes the run with other rates for them.
+**How it would show.** The store is away, the run shows further steps, and all hosts die. A machine that has no note of those steps, since it is new or died first, then resumes the run with other rates for them.
 
 **Found by.** The design of [the fix for all other crashes](../steps-that-were-shown.md).
 
