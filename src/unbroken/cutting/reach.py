@@ -295,7 +295,7 @@ class Reach:
                     self._changed.setdefault(change.node, set()).add(change.name)
             if found := found + self._later.changes():
                 self._later = _Walk(self._first.nodes, self._ignored)
-                for node, names in self._changed.items():
+                for node, names in sorted(self._changed.items(), key=lambda item: item[0].path):
                     self._later.add_children(node, None if None in names else names)
                 self._later.go_on()
                 self._later.begin()

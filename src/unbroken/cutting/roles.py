@@ -18,7 +18,7 @@ from unbroken.cutting.objects import (
 )
 from unbroken.cutting.outline import Outline, Role
 from unbroken.cutting.reach import GLOBALS, Change
-from unbroken.cutting.state import State, is_saved, is_shared, tensors_added
+from unbroken.cutting.state import State, is_shared, tensors_added
 from unbroken.cutting.values import FEW_ELEMENTS, Values, names_for
 from unbroken.numerics.state import SCALARS
 from unbroken.numerics.update.contents import is_same
@@ -78,7 +78,7 @@ class TrialState:
 
     def _changes(self) -> list[Change]:
         with without_modes():
-            changes = [one for one in self._state.reach.changes() if not is_saved(one)]
+            changes = self._state.changes()
         for change in changes:
             key = change.node, change.name
             self._journal[key] = change._replace(old=self._journal.get(key, change).old)

@@ -60,6 +60,11 @@ class State:
         is_the_model_s = isinstance(change.node.thing, nn.Module) and _is_above(change.node.path, unit)
         return leads_to(unit, change.node) and (not is_the_model_s or change.name in self._named_in_blocks)
 
+    def changes(self) -> list[Change]:
+        """Since the last look, in an order that does not depend on earlier passes."""
+        found = (one for one in self.reach.changes() if not is_saved(one))
+        return sorted(found, key=lambda one: (*one.node.path, one.name or ""))
+
     def given_to(self, args: Sequence[Any], kwargs: Mapping[str, Any]) -> tuple[Any, ...]:
         """What `forward` has put into a `ContextVar` counts as an argument. transformers collects outputs so."""
         context = copy_context().items()

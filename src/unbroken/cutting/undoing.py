@@ -24,7 +24,7 @@ from unbroken.cutting.objects import (
 from unbroken.cutting.outline import Outline
 from unbroken.cutting.reach import Change, Node
 from unbroken.cutting.shell import refusal
-from unbroken.cutting.state import State, caches_among, is_resized, is_saved, leads_to
+from unbroken.cutting.state import State, caches_among, is_resized, leads_to
 from unbroken.cutting.unknown import Unknown
 from unbroken.numerics.state import SCALARS
 from unbroken.numerics.update.contents import items_of
@@ -85,7 +85,7 @@ class Journal:
 
     def changes(self) -> list[Change]:
         """Since the last look."""
-        return [one for one in self.hidden.real(self._state.reach.changes()) if not is_saved(one)]
+        return list(self.hidden.real(self._state.changes()))
 
     def note_forward_s_changes(self) -> None:
         changes = self.changes()
