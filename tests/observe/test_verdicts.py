@@ -17,6 +17,8 @@ from tests.support.harness import JOBS, Command, sets, unbroken
 from tests.support.servers import eventually
 from tests.support.warm import Ended, WarmCommands
 from unbroken.checkpoint.records.logs import read_steps
+from unbroken.checkpoint.records.run import stored_run
+from unbroken.checkpoint.records.shown_steps import forget_earlier_notes
 from unbroken.checkpoint.store import open_store
 from unbroken.device.arithmetic import Arithmetic
 from unbroken.events import Stepped
@@ -164,6 +166,10 @@ def test_a_late_write_of_a_superseded_coordinator_does_not_count(tmp_path: Path)
     late = log.read_bytes()
     log.write_bytes(b"".join(takewhile(lambda line: b'"step":4' not in line, late.splitlines(keepends=True))))
     gate.touch()
+    assert "may have trained" in run(directory, status=2, later_rate=0.02, **job).errors
+    # Only a host that has neither a status nor a note of those steps allows the change.
+    (directory / "status.json").unlink()
+    forget_earlier_notes(stored_run(open_store(str(directory))), str(directory), launch="")
     expected = run(directory, later_rate=0.02, **job).bits()
     log.write_bytes(late)
     assert verify(str(directory)).ok
