@@ -9,6 +9,7 @@ from types import SimpleNamespace
 import pytest
 import torch
 from torch import Tensor
+from torch.utils.checkpoint import checkpoint
 
 from tests.cutting.test_ordinary import assert_follows_its_plain_loop
 from tests.cutting.test_refusals import job_with
@@ -16,8 +17,9 @@ from tests.cutting.test_styles import cut, initial_state, plain_loop, whole_mode
 from tests.jobs import late_modules, ordinary
 from tests.jobs.modules import WIDTH, Base, Block
 from tests.support import inprocess
-from unbroken import current_step
+from unbroken import at_step, current_step
 from unbroken.errors import UnbrokenError
+from unbroken.numerics.outputs import checked_outputs
 
 
 @pytest.mark.parametrize("name", late_modules.MODELS)
@@ -28,6 +30,32 @@ def test_a_module_with_a_late_branch_follows_its_own_plain_loop(name: str) -> No
 @pytest.mark.parametrize("name", ["loss by queue", "mask by attribute", "prepares by hooks"])
 def test_it_does_so_too_if_each_pass_runs_again_for_the_backward_pass(name: str) -> None:
     assert_follows_its_plain_loop(dataclasses.replace(late_modules.job(name), activation_checkpointing=True))
+
+
+class CheckpointsWithAMask(Base):
+    def __init__(self) -> None:
+        super().__init__(late_modules.LateMask.Inner)
+
+    def forward(self, tokens: Tensor) -> Tensor:
+        x = self.embed(tokens)
+        for block in self.blocks:
+            block.mask = (tokens != 0)[:, None, None] if late_modules.is_padded(tokens) else None
+            x = checkpoint(block, x, use_reentrant=False)
+        return self.head(x)
+
+
+@pytest.mark.parametrize("order", [(0, 1), (1, 0)])
+def test_a_checkpoint_gets_its_own_batch_s_mask_although_another_has_come_since(order: tuple[int, int]) -> None:
+    builders, plain = cut(job_with(CheckpointsWithAMask)).layers, torch.randint(1, 9, (2, 12))
+    first, second = ((plain, plain * (plain > 4))[number] for number in order)
+    gradients = []
+    for batches in ([first], [first, second]):
+        start, layer = builders[0](), builders[1]()
+        with at_step(2):
+            outputs = [layer(*checked_outputs(start(tokens), "")) for tokens in batches]
+        [one for one in checked_outputs(outputs[0], "") if one is not None and one.requires_grad][-1].sum().backward()
+        gradients.append([one.grad for one in layer.parameters()])
+    torch.testing.assert_close(*gradients, rtol=0, atol=0)
 
 
 def test_modernbert_takes_a_later_batch_with_padding() -> None:

@@ -203,7 +203,7 @@ class Piece(nn.Module):
         if self.compiled_call and call.is_unit:
             function = partial(self.compiled_call, function)
         if call.is_checkpointed and call.is_unit:
-            function = partial(checkpoint, function, use_reentrant=False)
+            function = partial(checkpoint, _STATES[self].with_present_settings(function), use_reentrant=False)
         if self._around_call:
             return self._around_call(key, partial(function, *args, **kwargs))
         return function(*args, **kwargs)

@@ -216,6 +216,8 @@ class Replay(Observer):
 
     def _make_own(self, call: Call, key: str) -> Any:
         if self._is_last:
+            if call.is_checkpointed:
+                self._journal.note_forward_s_changes()
             result = self._make(call, key, call.args, call.kwargs)
             # It sends no log, and a name keeps its tensor alive. But what has no gradient is a call only by its name.
             if self.anatomy.is_training and not (type(result) is Tensor and result.requires_grad):

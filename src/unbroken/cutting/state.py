@@ -1,6 +1,6 @@
 """The objects of one copy of the model from pass to pass, and who could read a change in them."""
 
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from contextvars import copy_context
 from functools import cached_property
 from types import CellType
@@ -16,7 +16,7 @@ from unbroken.cutting.reach import GLOBALS, Change, Finder, Node, Reach
 from unbroken.cutting.values import tensors_within
 from unbroken.numerics.update.code_names import names_in
 from unbroken.numerics.update.contents import items_of, set_items
-from unbroken.torch_private import is_persistent
+from unbroken.torch_private import is_in_a_backward_pass, is_persistent
 
 
 class State:
@@ -34,6 +34,8 @@ class State:
         """In the last layer: the late changes that `forward` has not put back."""
         self.caches: set[tuple[Node, str | None]] = set()
         """Those of them that are `caches_among` their pass's changes."""
+        self.settings: dict[tuple[Node, str], Any] = {}
+        """Each attribute that `forward` has ever changed, with its first value."""
         self.built: dict[Path, Any] = {}
         """What each place with `Role.VARIABLE` held before the first pass."""
 
@@ -65,6 +67,21 @@ class State:
         found = (one for one in self.reach.changes() if not is_saved(one))
         return sorted(found, key=lambda one: (*one.node.path, one.name or ""))
 
+    def with_present_settings(self, function: Callable[..., Any]) -> Callable[..., Any]:
+        """For a checkpoint, whose backward pass calls a module again after `forward` has run for later batches."""
+        present = {(node, name): get_attribute(node.thing, name) for node, name in self.settings}
+
+        def call(*args: Any, **kwargs: Any) -> Any:
+            wanted = self.settings | present if is_in_a_backward_pass() else {}
+            others = {(node, name): get_attribute(node.thing, name) for node, name in wanted}
+            _set_all(wanted)
+            try:
+                return function(*args, **kwargs)
+            finally:
+                _set_all(others)
+
+        return call
+
     def given_to(self, args: Sequence[Any], kwargs: Mapping[str, Any]) -> tuple[Any, ...]:
         """What `forward` has put into a `ContextVar` counts as an argument. transformers collects outputs so."""
         context = copy_context().items()
@@ -86,6 +103,11 @@ class State:
                 set_attribute(node.thing, name, old)
             elif name is None and are_same(items_of(node.thing), new):
                 set_items(node.thing, old)
+
+
+def _set_all(values: Mapping[tuple[Node, str], Any]) -> None:
+    for (node, name), value in values.items():
+        set_attribute(node.thing, name, value)
 
 
 def is_shared(node: Node, unit: Path, reach: Reach) -> bool:

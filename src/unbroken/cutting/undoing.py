@@ -90,6 +90,9 @@ class Journal:
     def note_forward_s_changes(self) -> None:
         changes = self.changes()
         self._by_forward += changes
+        for node, name, old, _ in changes:
+            if name and self._state.reach.is_original(node) and name_of((*node.path, name)) not in self._outline.roles:
+                self._state.settings.setdefault((node, name), old)
         self._prepared |= dict.fromkeys(filter(None, map(self._note, changes)))
 
     def note_carried(self, change: Change, may_be_kept: bool) -> None:
