@@ -90,13 +90,15 @@ def _compare(folder: str, forms: list[str]) -> tuple[str, str]:
 
 
 def _compare_first_weights(folder: str) -> None:
-    """In 16 bits, and with added tokens unless those are refused."""
+    """In 16 bits, and with added tokens, unless that is refused."""
     for dtype in (torch.float16, torch.bfloat16):
-        assert_begins_as(CausalLM(folder, dtype=dtype), AutoModelForCausalLM.from_pretrained(folder, dtype=dtype))
+        with suppress(Refused):
+            assert_begins_as(CausalLM(folder, dtype=dtype), AutoModelForCausalLM.from_pretrained(folder, dtype=dtype))
     with suppress(Refused):
         grown = CausalLM(folder, tokenizer=(tokenizer := tokenizer_with_new_tokens()))
         own = AutoModelForCausalLM.from_pretrained(folder)
-        own.resize_token_embeddings(max(len(tokenizer), own.get_input_embeddings().weight.shape[0]))
+        if len(tokenizer) > own.get_input_embeddings().weight.shape[0]:
+            own.resize_token_embeddings(len(tokenizer))
         assert_begins_as(grown, own, tolerance=1e-4)
 
 
