@@ -9,10 +9,6 @@ import ssl
 from datetime import datetime
 from pathlib import Path
 
-from cryptography import x509
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
-
 from unbroken.comm.secret import given_token
 from unbroken.memory_files import create_memory_file
 
@@ -22,6 +18,11 @@ KEY_FILE, CERTIFICATE_FILE = "key.pem", "certificate.pem"
 
 def _key_and_certificate(token: str) -> tuple[bytes, bytes]:
     """In PEM. The token is stretched, since anyone who connects gets the certificate and can test guesses with it."""
+    # Every worker would inherit these modules, and none needs them.
+    from cryptography import x509
+    from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+    from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
+
     seed = hashlib.pbkdf2_hmac("sha256", token.encode(), b"unbroken etcd", 20_000)
     key, name = Ed25519PrivateKey.from_private_bytes(seed), x509.Name.from_rfc4514_string("O=Unbroken")
     always = datetime(1970, 1, 1), datetime(9999, 1, 1)

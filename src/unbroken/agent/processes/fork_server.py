@@ -25,7 +25,6 @@ from unbroken.agent.checking.spot_checks.checker import check_samples
 from unbroken.agent.checking.spot_checks.source_snapshot import import_from
 from unbroken.agent.checking.verdict_file import VerdictFile
 from unbroken.agent.following.relay import relay_for_others
-from unbroken.agent.init_from.copying import copy_checkpoint
 from unbroken.agent.processes import fork_client
 from unbroken.agent.processes.early_imports import import_early
 from unbroken.agent.processes.fork_client import Answer, DataNotReproducible, Role
@@ -237,6 +236,8 @@ def _load_and_wait(role: fork_client.EarlyRole, agent: socket.socket) -> tuple[L
 
 
 def _copy_checkpoint(role: fork_client.InitFromRole) -> object:
+    from unbroken.agent.init_from.copying import copy_checkpoint  # Every worker would inherit its modules.
+
     settings = role.settings
     job = open_profiled(settings.job, role.preflight, _call_timeout(settings), settings.memory, restarted=False)
     return copy_checkpoint(job, role.preflight, settings.directory, settings.deadline, role.flag)
