@@ -4,6 +4,7 @@ Commands are run as written, except that the slow ones get extra arguments that 
 speed.md are run by tests/cli/test_plan_command.py.
 """
 
+import ast
 import os
 import re
 import shlex
@@ -12,6 +13,7 @@ import subprocess
 import sys
 import sysconfig
 import urllib.request
+from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple, get_args
 
@@ -43,6 +45,15 @@ MAKE_RUNS_GPT = "unbroken run examples/gpt.py --dir runs/gpt --workers 4 --stage
 """Creates the run directory that some pages inspect."""
 NOT_SOURCE = {"JOB.py", "my_job.py", "DIR/chaos/", "ledger/", "pins/", "saves/"}
 """Placeholders and folders of a run's directory, which look like source paths."""
+BUGS = [path for path in sorted(ROOT.glob("journal/bugs/*.md")) if path.name != "README.md"]
+OPEN, LIMIT, NO_TEST = "Status: open", "Status: (cannot be fixed|a limit)", r"\*\*Test\.\*\* None yet"
+OPEN_WITHOUT_A_TEST = {
+    "killed-uploads-leave-parts-on-s3.md",
+    "plan-is-too-hopeful-on-separate-hosts.md",
+    "spot-checks-take-memory-beyond-the-plan.md",
+    "unexplained-evictions-under-load.md",
+}
+"""Each of these still owes an expected failure, and its entry says why it has none."""
 
 
 def blocks(page: Path, language: str) -> list[str]:
@@ -148,15 +159,44 @@ def test_every_page_that_the_code_names_exists() -> None:
     assert missing == []
 
 
+def bugs_that_say(pattern: str) -> set[str]:
+    return {path.name for path in BUGS if re.search(pattern, path.read_text())}
+
+
+def expected_failures() -> Iterator[tuple[str, str]]:
+    """Each mark's place and its reason. That of a mark which is not strict, or takes any exception, is empty."""
+    for source in sorted({*ROOT.glob("tests/**/*.py")} - {ROOT / "tests/support/open_bugs.py"}):
+        text = source.read_text()
+        nodes = [*ast.walk(ast.parse(text))] if re.search("xfail|open_bug", text) else []
+        calls = {node.func: node for node in nodes if isinstance(node, ast.Call)}
+        for node in (node for node in nodes if isinstance(node, ast.Name | ast.Attribute)):
+            name = node.id if isinstance(node, ast.Name) else node.attr
+            place, call = f"{source.relative_to(ROOT)}:{node.lineno}", calls.get(node)
+            if name == "open_bug" and call and isinstance(call.args[0], ast.Constant):
+                yield place, f"journal/bugs/{call.args[0].value}.md"
+            elif name in ("open_bug", "xfail"):
+                given = {word.arg: ast.unparse(word.value) for word in call.keywords} if call else {}
+                is_exact = given.get("strict") == "True" and "raises" in given
+                yield place, given.get("reason", "").strip("'") if is_exact else ""
+
+
+def test_each_expected_failure_is_strict_and_names_an_open_bug_or_a_limit() -> None:
+    unfixed = {f"journal/bugs/{name}" for name in bugs_that_say(OPEN) | bugs_that_say(LIMIT)}
+    assert [(place, reason) for place, reason in expected_failures() if reason not in unfixed] == []
+
+
+def test_each_open_bug_has_an_expected_failure_or_says_that_it_has_none() -> None:
+    shown = {Path(reason).name for _, reason in expected_failures()}
+    assert bugs_that_say(OPEN) - shown == OPEN_WITHOUT_A_TEST == bugs_that_say(OPEN) & bugs_that_say(NO_TEST)
+
+
 def test_the_known_issues_and_the_limits_are_exactly_the_unfixed_bugs_of_the_journal() -> None:
-    entries = [path for path in ROOT.glob("journal/bugs/*.md") if path.name != "README.md"]
-    still_open = {path.name for path in entries if "Status: open" in path.read_text()}
-    unfixable = {path.name for path in entries if re.search("Status: (cannot be fixed|a limit)", path.read_text())}
-    limits, open_bugs = (ROOT / "docs/limits.md").read_text(), README.read_text().partition(KNOWN_ISSUES)[2]
+    still_open, unfixable = bugs_that_say(OPEN), bugs_that_say(LIMIT)
+    limits, issues = (ROOT / "docs/limits.md").read_text(), README.read_text().partition(KNOWN_ISSUES)[2]
     link = re.compile(r"journal/bugs/([\w-]+\.md)")
-    assert set(link.findall(limits + open_bugs)) == still_open | unfixable
-    assert still_open <= set(link.findall(open_bugs))
-    assert [path.name for path in entries if f"({path.name})" not in (path.parent / "README.md").read_text()] == []
+    assert set(link.findall(limits + issues)) == still_open | unfixable
+    assert still_open <= set(link.findall(issues))
+    assert [path.name for path in BUGS if f"({path.name})" not in (path.parent / "README.md").read_text()] == []
 
 
 def test_the_readme_runs_its_job_unchanged() -> None:

@@ -457,6 +457,10 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [A plan for many unequal hosts takes so long that every coordinator is replaced](planning-deposes-every-coordinator.md) | **open** |
+| [In a split of a large run, the sides depose each other again and again](split-halves-depose-each-other.md) | **open** |
+| [Without repairs, a host's short stalls keep a long step from ever ending](hiccups-discard-every-long-step.md) | **open** |
+| [Spot checks take memory that no plan counts](spot-checks-take-memory-beyond-the-plan.md) | **open** |
 | [One flipped bit hung `--checks all`, evicted a sound learner, or was reported twice](flips-are-blamed-twice-or-hang.md) | fixed |
 | [A stop beside a frozen host is not recorded as a stop](stop-beside-a-frozen-host-looks-dead.md) | fixed |
 | [A job whose `optimizer` led to `sys.modules` never started](optimizer-that-uses-sys-hangs-the-start.md) | fixed |
@@ -582,6 +586,14 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [A host that stalls briefly now and then changes the layout for ever](hiccups-keep-changing-the-layout.md) | **open** |
+| [One host's thin link holds the whole run to its speed](thin-link-holds-the-run-to-its-speed.md) | **open** |
+| [The loss of all relays at once evicts healthy workers](loss-of-all-relays-evicts-healthy-workers.md) | **open** |
+| [A coordinator that gets too little of a core keeps the lead beside an idle host](starved-coordinator-keeps-the-lead.md) | **open** |
+| [The dashboard and `status` have small faults](small-faults-of-the-dashboard.md) | **open** |
+| [`unbroken plan` is about 20% too hopeful on separate hosts](plan-is-too-hopeful-on-separate-hosts.md) | **open** |
+| [A killed upload of over 4 GiB leaves its parts on S3](killed-uploads-leave-parts-on-s3.md) | **open** |
+| [Some late or false evictions on busy machines are unexplained](unexplained-evictions-under-load.md) | **open** |
 | [In the first hour after a boot, `eps=1e-8` was taken for a reading of the clock](eps-is-taken-for-a-clock.md) | fixed |
 | [Unchanged data was refused at another path, if an array held its paths or Arrow its fingerprint](moved-data-in-an-array-is-refused.md) | fixed |
 | [One host that could not read the data's S3 stalled all the others](late-data-read-stalls-all-replicas.md) | fixed |

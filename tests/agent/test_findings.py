@@ -419,7 +419,9 @@ def test_a_noted_finding_is_delivered_past_a_request_that_hangs(monkeypatch: pyt
     assert in_doubt.marked(files)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing that outlives the host can be written.")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/finding-lost-in-a-stop-without-the-store.md"
+)
 def test_a_finding_outlives_the_loss_of_the_host_s_disk_too(tmp_path: Path) -> None:
     unmarked.note([notes := unmarked.on_this_host("run", "/run")], OWED)
     eventually(notes.read, "the note")

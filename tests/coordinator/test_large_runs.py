@@ -194,7 +194,11 @@ def _report(worker: str, serial: int, **fields: object) -> m.Report:
         (True, 100),
         (False, 189),
         pytest.param(
-            False, 100, marks=pytest.mark.xfail(strict=True, reason="journal/bugs/late-or-false-evictions.md")
+            False,
+            100,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="journal/bugs/late-or-false-evictions.md"
+            ),
         ),
     ],
 )

@@ -113,7 +113,7 @@ def test_checking_an_evaluation_does_not_change_how_training_passes_are_compiled
     assert graphs == [False, False]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A micro-batch that is not sampled has no witness.")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/sampling-misses-rare-faults.md")
 def test_one_wrong_micro_batch_is_found_whichever_it_is() -> None:
     for wrong in range(2):
         sampler = Sampler({1: (chosen := chosen_micro_batch(1, 1, 2))})

@@ -236,7 +236,7 @@ def test_a_copy_in_memory_makes_way_for_a_new_layout(seed: int, monkeypatch: pyt
     assert copies == [None]
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/long-update-without-room-in-tmpdir.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/long-update-without-room-in-tmpdir.md")
 def test_such_a_stop_saves_without_any_room(seed: int, monkeypatch: pytest.MonkeyPatch) -> None:
     renew = EarlierState.renew
     monkeypatch.setattr(EarlierState, "renew", lambda self, replica, _: renew(self, replica, spare_memory=0))

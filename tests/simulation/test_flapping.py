@@ -1,15 +1,10 @@
 """Hosts that keep coming and going within the deadline."""
 
-import pytest
-
 from tests.simulation.script import JITTERS
-from tests.simulation.test_known_issues import expect, training
+from tests.simulation.test_known_issues import training
 from tests.simulation.world import DEADLINE
+from tests.support.open_bugs import expect
 from unbroken import events
-
-
-def open_bug(name: str) -> pytest.MarkDecorator:
-    return pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=f"journal/bugs/{name}.md")
 
 
 def steps_beside_a_stalling_host(wakes: bool) -> int:

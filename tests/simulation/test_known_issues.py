@@ -10,21 +10,14 @@ import pytest
 from tests.simulation.arithmetic import Shape
 from tests.simulation.script import JITTERS, Script, is_grant, scenario
 from tests.simulation.world import DEADLINE, Violation
+from tests.support.open_bugs import expect, open_bug
 from unbroken import events
 from unbroken.comm.settings import KEPT, Cadence
 from unbroken.coordinator.effects import Send
 from unbroken.plan.layout import LayoutConfig
 
-pytestmark = [
-    pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="It is a known issue."),
-    pytest.mark.parametrize("seed", JITTERS),
-]
+pytestmark = pytest.mark.parametrize("seed", JITTERS)
 _SHAPE, _ONE_STAGE = Shape(4, False, 6), LayoutConfig(1, 1)
-
-
-def expect(holds: object, otherwise: str) -> None:
-    if not holds:
-        pytest.fail(otherwise)
 
 
 def happens(script: Script, condition: Callable[[], object], within: float) -> bool:
@@ -46,6 +39,7 @@ def cut_off_etcd(script: Script) -> Callable[[], None]:
 # Evictions, when all watchers are lost, or etcd and half of the hosts.
 
 
+@open_bug("election-outlasts-the-rest-of-a-deadline")
 def test_a_dead_host_is_evicted_in_time_although_the_coordinator_and_all_watchers_die_just_before(seed: int) -> None:
     script = training(seed, (1,) * 6)
     script.declare("kill_host")
@@ -57,6 +51,7 @@ def test_a_dead_host_is_evicted_in_time_although_the_coordinator_and_all_watcher
     expect(happens(script, script.evicted, within=0.22 * DEADLINE), "nobody was evicted within the deadline")
 
 
+@open_bug("evictions-need-etcd-in-a-failover")
 def test_most_hosts_are_reported_although_etcd_is_lost_in_the_same_moment(seed: int) -> None:
     """The coordinator sees the same as in `..._although_its_rival_lacks_the_store`, which forbids a report."""
     script = training(seed, (1, 1, 1))
@@ -76,6 +71,7 @@ def expect_that_unreported_needs_no_excuse(script: Script) -> None:
         pytest.fail(str(violation))
 
 
+@open_bug("evictions-need-etcd-in-a-failover")
 def test_a_dead_host_is_reported_although_most_hosts_and_etcd_are_lost_next(seed: int) -> None:
     script = training(seed, (1, 1, 1, 1, 1))
     script.declare("kill_host", "etcd_away")
@@ -87,6 +83,7 @@ def test_a_dead_host_is_reported_although_most_hosts_and_etcd_are_lost_next(seed
     expect_that_unreported_needs_no_excuse(script)
 
 
+@open_bug("evictions-need-etcd-in-a-failover")
 def test_half_of_the_hosts_are_reported_although_etcd_and_the_store_are_away(seed: int) -> None:
     script = training(seed, (1, 1))
     script.declare("kill_host", "etcd_away", "store_away")
@@ -95,6 +92,7 @@ def test_half_of_the_hosts_are_reported_although_etcd_and_the_store_are_away(see
     expect_that_unreported_needs_no_excuse(script)
 
 
+@open_bug("evictions-need-etcd-in-a-failover")
 def test_a_dead_host_is_reported_without_etcd_although_it_had_become_a_rival(seed: int) -> None:
     script = training(seed, (1, 1))
     script.declare("partition", "kill_host", "etcd_away")
@@ -105,6 +103,7 @@ def test_a_dead_host_is_reported_without_etcd_although_it_had_become_a_rival(see
     expect(happens(script, lambda: "h1-0-0" in script.evicted(), within=DEADLINE), "it was not evicted in time")
 
 
+@open_bug("late-or-false-evictions")
 def test_most_workers_are_reported_soon_after_etcd_s_return_although_the_coordinator_dies_then(seed: int) -> None:
     """The cause of seed 26924. The successor must again rule out that it is cut off."""
     script = training(seed, (2, 3))
@@ -119,6 +118,7 @@ def test_most_workers_are_reported_soon_after_etcd_s_return_although_the_coordin
     expect(happens(script, script.evicted, within=0.4 * DEADLINE), "they were not reported")
 
 
+@open_bug("late-or-false-evictions")
 def test_only_one_side_of_an_even_split_is_reported_if_one_lacks_etcd_and_the_other_the_store(seed: int) -> None:
     script = training(seed, (1, 1))
     script.declare("partition", "store_away")
@@ -130,6 +130,7 @@ def test_only_one_side_of_an_even_split_is_reported_if_one_lacks_etcd_and_the_ot
 # Evictions, when the inputs do not show who is at fault.
 
 
+@open_bug("worker-is-lost-with-all-who-knew-of-it")
 def test_a_worker_is_reported_although_all_hosts_that_knew_of_it_are_lost_with_it(seed: int) -> None:
     script = training(seed, (1, 1))
     script.declare("kill_host", "join")
@@ -140,6 +141,7 @@ def test_a_worker_is_reported_although_all_hosts_that_knew_of_it_are_lost_with_i
     expect(happens(script, script.evicted, within=2 * DEADLINE), "the workers of the last layout were never reported")
 
 
+@open_bug("late-or-false-evictions")
 def test_a_host_that_gets_etcd_back_a_deadline_after_the_others_keeps_its_worker(seed: int) -> None:
     script = training(seed, (1, 1, 1, 1))
     script.declare("partition", "kill_coordinator")
@@ -148,6 +150,7 @@ def test_a_host_that_gets_etcd_back_a_deadline_after_the_others_keeps_its_worker
     expect(not happens(script, script.evicted, within=2 * DEADLINE), "its worker was evicted")
 
 
+@open_bug("late-or-false-evictions")
 def test_a_first_cut_goes_against_the_end_that_reaches_no_peer(seed: int) -> None:
     for broken in ("h1-0-0", "h2-0-0"):
         script = training(seed, (0, 1, 1))
@@ -157,6 +160,7 @@ def test_a_first_cut_goes_against_the_end_that_reaches_no_peer(seed: int) -> Non
         expect(script.evicted() == {broken}, "the healthy end was evicted")
 
 
+@open_bug("late-or-false-evictions")
 def test_a_cut_is_ended_in_time_although_one_end_keeps_stalling(seed: int) -> None:
     script = Script(scenario((0, 1, 1, 1), _SHAPE, LayoutConfig(3, 3), steps=200), seed)
     script.until_event(events.Saved)
@@ -187,6 +191,7 @@ def expect_room_for_one_more_to_do(script: Script) -> None:
     expect(not overflows, f"the store holds {checkpoints_in_the_store(script)} checkpoints")
 
 
+@open_bug("room-for-four-is-not-always-enough")
 def test_room_for_four_checkpoints_is_enough_after_a_late_upload(seed: int) -> None:
     script = with_all_checkpoints_kept(seed, (0, 1, 1, 1))
     script.declare("slow_store", "freeze_worker")
@@ -204,6 +209,7 @@ def test_room_for_four_checkpoints_is_enough_after_a_late_upload(seed: int) -> N
     expect_room_for_one_more_to_do(script)
 
 
+@open_bug("room-for-four-is-not-always-enough")
 def test_room_for_four_checkpoints_is_enough_while_the_store_refuses_deletes(seed: int) -> None:
     script = with_all_checkpoints_kept(seed, (1, 1))
     script.declare("refuse_deletes")
@@ -211,6 +217,7 @@ def test_room_for_four_checkpoints_is_enough_while_the_store_refuses_deletes(see
     expect_room_for_one_more_to_do(script)
 
 
+@open_bug("room-for-four-is-not-always-enough")
 def test_room_for_four_checkpoints_is_enough_while_both_sides_of_a_partition_train(seed: int) -> None:
     script = with_all_checkpoints_kept(seed, (1, 1))
     script.declare("partition")

@@ -3,7 +3,7 @@
 import pytest
 
 from tests.simulation.test_findings import CoordinatorHarness
-from tests.simulation.test_known_issues import expect
+from tests.support.open_bugs import expect
 from unbroken import events
 from unbroken.comm import messages as m
 from unbroken.coordinator.coordinator import Coordinator

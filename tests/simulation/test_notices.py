@@ -6,8 +6,9 @@ from tests.simulation.arithmetic import Shape
 from tests.simulation.host import Host
 from tests.simulation.relayed.test_regressions import with_relays
 from tests.simulation.script import JITTERS, Script, scenario
-from tests.simulation.test_known_issues import expect, happens, training
+from tests.simulation.test_known_issues import happens, training
 from tests.simulation.world import DEADLINE
+from tests.support.open_bugs import expect
 from unbroken import events
 from unbroken.agent.following.notices import NoticeBoard
 from unbroken.coordinator.mandate import Mandate

@@ -10,15 +10,11 @@ from pathlib import Path
 import pytest
 
 from tests.support.harness import JOBS, Command, bits_of, unbroken
+from tests.support.open_bugs import open_bug
 from tests.support.servers import EtcdCluster
 
 JOB = JOBS / "faulty_machine.py"
 NO_ROOM_FOR_WITNESSES = "from unbroken.plan.costs import Costs; Costs.can_witness = lambda *_: False"
-
-
-def unsampled(bug: str) -> pytest.MarkDecorator:
-    """The step's number decides what another host checks, and no layer of this job is due at step 230."""
-    return pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=f"journal/bugs/{bug}.md")
 
 
 def on_machine(name: str) -> list[str]:
@@ -31,7 +27,7 @@ def on_machine(name: str) -> list[str]:
         "gradient",
         "rounding",
         "update",
-        pytest.param("one update", marks=unsampled("updates-without-a-witness-were-sampled")),
+        pytest.param("one update", marks=open_bug("updates-without-a-witness-were-sampled")),
     ],
 )
 def test_the_run_bars_a_faulty_machine_and_ends_with_the_right_bits(tmp_path: Path, fault: str) -> None:
@@ -64,9 +60,12 @@ def test_the_run_bars_a_faulty_machine_and_ends_with_the_right_bits(tmp_path: Pa
     assert "ok    The run is exact" in unbroken("verify", run, "--against", tmp_path / "reference").output
 
 
-@unsampled("wrong-host-leaves-before-its-check")
+@open_bug("wrong-host-leaves-before-its-check")
 def test_no_step_counts_in_which_a_host_gets_every_pass_wrong(tmp_path: Path) -> None:
-    """So it cannot escape by leaving early, although its own checker agrees with it."""
+    """So it cannot escape by leaving early, although its own checker agrees with it.
+
+    The step's number decides what another host checks, and no layer of this job is due at step 230.
+    """
     flags, token = ("--dir", tmp_path, "--json", "--stages", 2), {"UNBROKEN_TOKEN": "the secret of a test"}
     with Command("run", JOB, *flags, "--workers", 1, env=token) as sound:
         etcd = sound.wait_for("started")["etcd"]

@@ -14,11 +14,8 @@ from tests.simulation.relayed.test_regressions import with_relays
 from tests.simulation.script import JITTERS, Script
 from tests.simulation.test_known_issues import cut_off_etcd, training
 from tests.simulation.world import DEADLINE, Violation
+from tests.support.open_bugs import open_bug
 from unbroken import events
-
-
-def open_bug(name: str) -> pytest.MarkDecorator:
-    return pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=f"journal/bugs/{name}.md")
 
 
 def expect_no_violation(check: str, play: Callable[..., None], moments: Iterable[tuple[float, ...]]) -> None:
