@@ -8,6 +8,7 @@ import subprocess
 import sys
 from collections.abc import Iterator
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from wandb.proto.wandb_internal_pb2 import Record
@@ -16,7 +17,11 @@ from tests.observe.test_going_back import go_back, train
 from tests.observe.test_tensorboard import read_back
 from tests.support.harness import JOBS, Command, sets, unbroken
 from tests.support.servers import eventually
+from unbroken.checkpoint.records.logs import history_log
 from unbroken.checkpoint.store import open_store
+from unbroken.events import Evaluated, SetResult, Stepped
+from unbroken.numerics.data_order import HeldOut
+from unbroken.observe.wandb import _copy_rows, _Rows
 
 JOB = JOBS / "recipe.py"
 BLOCK, HEADER = 32768, struct.Struct("<IHB")
@@ -106,3 +111,21 @@ def test_a_bad_project_or_a_missing_extra_gets_one_message_and_writes_nothing(tm
     done = subprocess.run([sys.executable, "-c", without, *words, "trial"], capture_output=True, text=True)
     assert done.returncode == 2 and "pip install 'unbroken[wandb]'" in done.stderr
     assert list(tmp_path.iterdir()) == []
+
+
+_IS_TOO_LATE = pytest.mark.xfail(strict=True, reason="journal/bugs/followed-tracker-lacks-a-first-point.md")
+
+
+@pytest.mark.parametrize("is_followed", [False, pytest.param(True, marks=_IS_TOO_LATE)])
+def test_a_set_that_a_resume_adds_has_its_first_point(tmp_path: Path, is_followed: bool) -> None:
+    store, logged = open_store(str(tmp_path)), {}
+    tracker = SimpleNamespace(step=0, log=lambda row, step, commit: logged.setdefault(step, row))
+    rows = _Rows(store, SimpleNamespace(job=SimpleNamespace(held_out=HeldOut(1, 1, 1))))
+    for term, names in enumerate((["web"], ["web", "code"]), 1):
+        log = history_log(store, term << 40)
+        log.append(Stepped(1.0, 1, 1.0, 1.0, 1, "hash", 0.1))
+        log.append(Evaluated(2.0, 1, 0.5, 2, sets=tuple(SetResult(0.5, 1, {}, name) for name in names)))
+        log.flush()
+        if is_followed or term == 2:
+            _copy_rows(rows, tracker)
+    assert {"train/loss", "eval/web/loss", "eval/code/loss"} <= logged[1].keys()

@@ -43,13 +43,14 @@ class _Rows:
 
     def new(self) -> Iterator[tuple[int, dict[str, float]]]:
         """The rows that have become complete since the last call, each with its step."""
-        for new_events, _ in read_new_events(self._store, self._bookmarks):
+        for new_events, segments_left in read_new_events(self._store, self._bookmarks):
             for event in new_events:
                 scalars = {} if events.is_repeated(event, self._evictions) else scalars_of(event, self.totals)
                 if scalars and isinstance(event, events.Stepped | events.Evaluated):
                     self._pending.setdefault(event.step, {}).update(scalars)
             for step in filter(self._is_complete, sorted(self._pending)):
-                yield step, self._pending.pop(step)
+                if step < self.totals.step or not segments_left:  # A resume may have evaluated its first step again.
+                    yield step, self._pending.pop(step)
 
     def _is_complete(self, step: int) -> bool:
         is_evaluated = self._held_out is not None and self._held_out.is_due(step, self.totals.steps)
