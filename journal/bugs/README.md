@@ -591,6 +591,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [The loss of all relays at once evicts healthy workers](loss-of-all-relays-evicts-healthy-workers.md) | **open** |
 | [A coordinator that gets too little of a core keeps the lead beside an idle host](starved-coordinator-keeps-the-lead.md) | **open** |
 | [The dashboard and `status` have small faults](small-faults-of-the-dashboard.md) | **open** |
+| [With `--wandb`, a set that a resume adds lacks its first point](followed-tracker-lacks-a-first-point.md) | **open** |
 | [`unbroken plan` is about 20% too hopeful on separate hosts](plan-is-too-hopeful-on-separate-hosts.md) | **open** |
 | [A killed upload of over 4 GiB leaves its parts on S3](killed-uploads-leave-parts-on-s3.md) | **open** |
 | [Some late or false evictions on busy machines are unexplained](unexplained-evictions-under-load.md) | **open** |

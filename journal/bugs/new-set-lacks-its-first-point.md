@@ -8,7 +8,7 @@ Severity: broken promise. Status: fixed.
 
 **Cause.** Any second evaluation of a step counted as a repeat.
 
-**Fix.** Evaluations count by set. Weights & Biases takes nothing more for a step that it has, so there the curve still begins with the next evaluation.
+**Fix.** Evaluations count by set. [One case stays open](followed-tracker-lacks-a-first-point.md) for Weights & Biases.
 
 **Cost.** None.
 
