@@ -73,6 +73,16 @@ Shares broke two promises: a stop [saved nothing](bugs/two-lost-shares-in-a-stal
 Any fixed number of copies has the same flaw with one more loss, so we took the option that the table above had put aside. It measured 1 to 2% for three holders with no bubble, the width of llama-12's groups.
 Pairs now copy in idle time too, where they used to copy after the decision.
 
+We timed `1dd3865b` and `31c96014` alternately, with `benchmarks/local.py once`, and both jobs side by side on 32 virtual cores. All had the same bits.
+
+| tokens/s, in three pairs | shares | whole copies |
+|---|---|---|
+| llama-12 | 1,176, 1,028, 1,070 | 1,036, 1,187, 1,237 |
+| local-12 | 14,089, 12,729, 12,397 | 12,838, 15,275, 16,832 |
+| seconds that the virtual cores waited for real ones | 233, 292, 298 | 280, 89, 26 |
+
+The machine's other tenants decided these figures, so they show no gain, and cannot resolve 3%. The run with whole copies that waited about as long as two with shares was 1% below their mean on llama-12, and 2% above it on local-12. No wide group and no GPU was timed.
+
 **The price** is in wide groups, whose copy no longer shrinks with their width, and in `TMPDIR`: two files of a stage's size take turns. Without room for the second, the one file is overwritten after the decision.
 
 **It deleted** the shares, `needs_whole_copies` with its four cases, the timing of updates, the rule for racks, `Vote.needs_earlier`, `Decision.keeps_earlier`, and the stop's own order for writing shares.
