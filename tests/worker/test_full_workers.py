@@ -126,6 +126,7 @@ def test_training_keeps_to_the_plan(directory: Path, kind: str, size: int, layou
 def test_large_tensors_between_stages_are_planned_near_their_peak(directory: Path, workers: int) -> None:
     """With one micro-batch in flight, the fuller worker takes about 505 MiB."""
     layout = ("--workers", workers, "--stages", 2, "--schedule", "1f1b")
+    agree_on_footprint(open_store(str(directory), make=True), 311 * MIB)  # Its measurement varies by 2 MiB.
     with start(directory, *full("activations", 2), *layout, "--memory", "600MiB") as run:
         run.wait_for("step", lambda event: event["step"] == 3)
         assert max(map(peak, run.all("layout")[-1]["workers"])) <= 600 * MIB
