@@ -5,6 +5,7 @@ and all threads were started as vital ones, whose error ends the process.
 
 **Result.** `comm/optional_work.py` runs all such work. It returns a result, an error or "late", counts only time in which the process ran and the work made no progress, and never ends the process.
 An error that no fault of the host explains is printed, and fails the simulation, so the rule hides no bug.
+We first let the writer of checkpoints survive any number of those. A test showed that such a run then never saves and never ends, so the third in a row ends the worker.
 
 **It deleted** `Spiller`'s thread and queue, `ReadThreads.within`, the futures of `ReadThreads.start` and `side_by_side`, the queue of etcd's name look-up, and two `ThreadPoolExecutor`s, whose `submit` raises if no thread can start but still queues the work.
 

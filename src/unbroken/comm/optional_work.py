@@ -32,7 +32,7 @@ class Late(TimeoutError):
 
 class NoThread(OSError):
     def __init__(self) -> None:
-        super().__init__(errno.EAGAIN, "No thread can be started; check this host's limits on threads and memory.")
+        super().__init__(errno.EAGAIN, "It can't start new threads; check this host's limits on threads and memory.")
 
 
 class Work(Future[T]):
@@ -121,13 +121,18 @@ def in_background(
     return not (begun.done() and isinstance(begun.exception(), NoThread))
 
 
+def is_a_bug(error: Exception) -> bool:
+    """Whether no fault of the host or the store explains it."""
+    return not isinstance(error, OSError | MemoryError | UnbrokenError)
+
+
 @contextmanager
 def never_fatal(system: System = REAL_SYSTEM, on_error: Callable[[Exception], object] = repr) -> Iterator[None]:
-    """For optional work on the caller's own thread. An error that no fault of the host explains is also shown."""
+    """For optional work on the caller's own thread. A bug is also shown."""
     try:
         yield
     except Exception as error:
-        if not isinstance(error, OSError | MemoryError | UnbrokenError):
+        if is_a_bug(error):
             system.show_bug(error)
         on_error(error)
 
