@@ -25,6 +25,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [mixtures.md](mixtures.md) | A mixture is told where it stands, and a fork goes on in each of its sources. |
 | [pinned-data.md](pinned-data.md) | Data is pinned by its contents when it is first used, so an edit cannot change the bits. |
 | [outside.md](outside.md) | A layer that can act on a clock, a changing text or another layer's global is stopped. Logs are not. |
+| [unmade-checks.md](unmade-checks.md) | A check that could not run refuses the job, and a guess needs a second computation. |
 | [example-pins.md](example-pins.md) | What a data set returns is always pinned, whatever reads it. |
 | [unpinned.md](unpinned.md) | Data that cannot be pinned, and a start that cannot compare, are refused unless the job declares it. |
 | [one-arithmetic.md](one-arithmetic.md) | Only the newest arithmetic is kept. An older run resumes with its bits, or goes on as a fork. |

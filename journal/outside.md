@@ -22,6 +22,7 @@ The data set and `collate` are not read. A loader that retries until a deadline 
 ## Wrong guesses
 
 - To keep the start quick, the code of PyTorch and transformers is not parsed. `super().forward(x)` then resolved only to the layer's own `forward`, and the value was lost on its way through. Such a call now passes its arguments on.
+- All of the job's own code that ran during a pass was read. That took in the tests' stand-in for a GPU, whose events read the clock. Now only the calls of layers and of the loss count.
 - A hook such as `lambda *_: times.update(now=time.time())` seemed to return the time. A lambda that has returned None from a call of a library now counts as returning nothing.
 
 ## What the rule deleted

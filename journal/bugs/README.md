@@ -170,6 +170,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [A check of the preflight that raised counted as passed](failed-check-counts-as-passed.md) | fixed |
 | [`TokenShards` trained on ids of another width or byte order, and on a list of offsets](token-shards-misread-ids.md) | fixed |
 | [A layer acted on the clock, on an edited text or on another layer's global, and the run exited 0](layer-acts-on-something-outside.md) | fixed |
 | [Edited data trained on for epochs if no detector had seen its file](edit-that-no-detector-sees.md) | fixed |
@@ -595,6 +596,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [`unbroken plan` is about 20% too hopeful on separate hosts](plan-is-too-hopeful-on-separate-hosts.md) | **open** |
 | [A killed upload of over 4 GiB leaves its parts on S3](killed-uploads-leave-parts-on-s3.md) | **open** |
 | [Some late or false evictions on busy machines are unexplained](unexplained-evictions-under-load.md) | **open** |
+| [The manual's DPO loss, and a module that sums its own loss, were refused as means](sum-is-taken-for-a-mean.md) | fixed |
 | [In the first hour after a boot, `eps=1e-8` was taken for a reading of the clock](eps-is-taken-for-a-clock.md) | fixed |
 | [Unchanged data was refused at another path, if an array held its paths or Arrow its fingerprint](moved-data-in-an-array-is-refused.md) | fixed |
 | [One host that could not read the data's S3 stalled all the others](late-data-read-stalls-all-replicas.md) | fixed |

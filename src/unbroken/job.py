@@ -119,7 +119,7 @@ class Job:
         Example: `["examples", "$LOG_LEVEL"]`
     unchecked: list of names, default ()
         Attributes and variables that one pass leaves for the next, such as a count, and that change no result although
-        the preflight cannot see that.
+        the preflight cannot see that. Also the checks that cannot run on this job, as their refusals name them.
         Example: `["calls"]`
     precision: `"32"` or `"bf16-mixed"`, default '32'
         With `"bf16-mixed"`, each layer and the loss run under `torch.autocast` with bfloat16. The weights, their

@@ -248,16 +248,18 @@ def test_a_job_that_fits_the_gpus_but_not_the_host_is_refused(tmp_path: Path) ->
 @pytest.mark.parametrize("flags", [CUDA, ("--json",)], ids=["cuda", "cpu"])
 def test_a_check_that_raises_is_not_skipped_in_silence(tmp_path: Path, flags: tuple[str, ...]) -> None:
     job = JOBS / "gpu_faults.py", *sets(steps=1, raises_in_checks=True)
-    run = unbroken("run", *job, *flags, "--dir", tmp_path, env=gpu.environment())
-    warnings = [line for line in run.errors.splitlines() if SKIPPED in line]
-    assert "the comparison with a plain loop is skipped" in warnings[0] and "ValueError: in one graph" in warnings[0]
-    assert "the check of the evaluation is skipped" in warnings[1] and "ValueError: held out" in warnings[1]
+    refused = unbroken("run", *job, *flags, "--dir", tmp_path, env=gpu.environment(), status=2)
+    assert '`unchecked=["comparison with a plain loop"]`' in refused.errors and not refused.all("step")
+    assert "ValueError: in one graph" in refused.errors
+    run = unbroken("run", *job, *sets(is_declared=True), *flags, "--dir", tmp_path, env=gpu.environment())
+    (warning,) = [line for line in run.errors.splitlines() if SKIPPED in line]
+    assert "the check of the evaluation is skipped" in warning and "ValueError: held out" in warning
 
 
 def test_a_check_that_fails_on_the_gpu_is_not_skipped_in_silence(tmp_path: Path) -> None:
     job = JOBS / "gpu_faults.py", *sets(steps=1, fails_in_a_check=True)
-    run = unbroken("reference", *job, *CUDA, "--dir", tmp_path, env=gpu.environment())
-    assert "the comparison with a plain loop is skipped" in run.errors and "The GPU has failed" in run.errors
+    run = unbroken("reference", *job, *CUDA, "--dir", tmp_path, env=gpu.environment(), status=2)
+    assert "comparison with a plain loop could not be made" in run.errors and "The GPU has failed" in run.errors
 
 
 def test_a_module_with_ties_and_dropout_passes_the_comparison_on_the_gpu(tmp_path: Path) -> None:

@@ -88,6 +88,7 @@ def job(
     fails_in_a_check: bool = False,
     raises_in_checks: bool = False,
     width: int = 0,
+    is_declared: bool = False,
 ) -> Job:
     """With a `width`, the last two layers are large enough for their samples to be lent."""
     if uses_gpu_on:
@@ -95,7 +96,8 @@ def job(
     usual = forkable.job(steps)
     if raises_in_checks:
         layers, held_out = [*usual.layers[:2], partial(RaisesInOneGraph, 4, 4)], HeldOutForWorkers(usual.dataset[:2])
-        return replace(usual, layers=layers, eval_dataset=held_out, eval_every=1)
+        unchecked = ["comparison with a plain loop"] * is_declared
+        return replace(usual, layers=layers, eval_dataset=held_out, eval_every=1, unchecked=unchecked)
     if width:
         layers = [usual.layers[0], partial(forkable.block, width, (), 0.5), partial(WideTrapped, 4, width)]
         return replace(usual, layers=layers, tied=[], global_batch=8)

@@ -1,6 +1,7 @@
 """Every call into the user's code goes through here, to be seeded, watched for hangs, and named if it fails."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -59,6 +60,21 @@ class Calls:
         self._announce(name)
         self.seed_generators(keyed(self._seed, *key))
         return _CallScope(name, where, self._announce)
+
+    @contextmanager
+    def noting(self) -> Iterator[list[str]]:
+        """Yields a list whose one item is the name of the call that is under way, or ""."""
+
+        def announce(name: str) -> None:
+            current[0] = name
+            usual(name)
+
+        current, usual = [""], self._announce
+        self._announce = announce
+        try:
+            yield current
+        finally:
+            self._announce = usual
 
     def reseed(self, *key: int | str) -> None:
         """Within one call that stands for many, seeds the generators as a call with `key` would."""

@@ -27,7 +27,7 @@ from unbroken.job import way_on
 from unbroken.numerics.model import Model
 from unbroken.numerics.tensors import Tensors
 from unbroken.preflight.checks.leftovers import is_a_recent_time
-from unbroken.preflight.profiling.passes import LayerRunner, build_layer
+from unbroken.preflight.profiling.passes import LayerRunner, build_layer, usable_after_update
 from unbroken.preflight.spot_checks.side_effects import is_library_name, items_of, reachable_state
 from unbroken.torch_private import backward_hooks, has_compiled
 
@@ -182,13 +182,17 @@ def check_counters(model: Model, index: int, inputs: Tensors, confine: Callable[
     runner = LayerRunner(model, index, inputs)
     runner.update(runner.first().step)  # A gate that starts at zero could hide the effect.
     model.calls.retries_loads = False
-    runner.again()
+    runner = usable_after_update(model, index, runner, inputs)
     if acting := _acting_counter(partial(numbers, model, index), lambda: runner.again().digest, confine):
         raise _acts_on(model, index, *acting)
     for start in start_times(numbers(model, index))[:_MOST_COUNTERS]:
         confine()
+        try:
+            expected = runner.again().digest
+        except JobFailed:  # It cannot write its log now. Only the reading in outside.py covers such a layer.
+            return
         earlier = [start.value - seconds for seconds in _LATER]
-        if _acting_value(start, earlier, lambda: runner.again().digest, runner.again().digest) is not None:
+        if _acting_value(start, earlier, lambda: runner.again().digest, expected) is not None:
             raise Refused(
                 f"{model.name(index)} cannot be made exact: {start.name} holds a time, and when that is longer ago the "
                 "layer, or the data set or loss next to it, gives other results. Decide by the input, not by the clock."

@@ -26,7 +26,7 @@ def check_evaluation(model: Model, index: int, inputs: Tensors, second_inputs: T
         if not equal:
             raise inexact_layer(model, index, reason)
 
-    with suppress(JobFailed):  # The layer need not cope with training inputs in eval mode.
+    with suppress(JobFailed):  # It need not take training inputs in eval mode. held_out.py has the real ones.
         rebuild(model, index)
         training = _train(model, index, inputs)
         weights = {name: t.clone() for state in model.layer_states.values() for name, t in state.weights().items()}

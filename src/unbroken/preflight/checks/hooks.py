@@ -4,8 +4,9 @@ In Unbroken a hook sees one micro-batch's gradient, before the division by the c
 Only for a linear hook does the sum of those results equal the hook's result on the whole step's gradient.
 """
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
+from itertools import tee
 
 import torch
 from torch import Tensor, nn
@@ -14,6 +15,7 @@ from unbroken.errors import JobFailed, Refused
 from unbroken.numerics.model import Model
 from unbroken.numerics.split_backward import backward
 from unbroken.preflight.checks.sketches import Sketch, distance, sketch, total
+from unbroken.preflight.checks.unmade import Check, must_run
 from unbroken.step_number import at_step, steps_to_try
 from unbroken.torch_private import has_hook
 
@@ -28,8 +30,15 @@ def check_hooks(model: Model) -> None:
 
 
 def refuse_unless_linear(model: Model, index: int, name: str, parameter: nn.Parameter, steps: Iterable[int]) -> None:
-    with suppress(JobFailed):  # A hook may take only the kind of gradient that its layer gives, such as sparse.
-        if not all(_is_linear(model, name, parameter, step) for step in steps):
+    retried = list(tee(steps))  # The steps depend on what the first trials ask for, and there may be two attempts.
+
+    def is_linear(step: int) -> bool:
+        with suppress(JobFailed):  # A hook may take only the kind of gradient that its layer gives.
+            return _is_linear(model, name, parameter, step, Tensor.clone)
+        return _is_linear(model, name, parameter, step, lambda gradient: gradient.to_sparse(1))
+
+    def trial() -> None:
+        if not all(map(is_linear, retried.pop())):
             raise Refused(
                 f"{model.name(index)} cannot be made exact: the gradient hook on {model.own_name(name)} is not "
                 "linear, or changes the accumulated gradient. It would act on each micro-batch's gradient before "
@@ -37,17 +46,19 @@ def refuse_unless_linear(model: Model, index: int, name: str, parameter: nn.Para
                 "in the optimizer's `step` or in a hook from `register_step_pre_hook`. A hook that multiplies "
                 "by a fixed mask is allowed."
             )
+
+    must_run(model.job, Check.HOOKS, trial)
     parameter.grad = None
 
 
-def _is_linear(model: Model, name: str, parameter: nn.Parameter, step: int) -> bool:
+def _is_linear(model: Model, name: str, parameter: nn.Parameter, step: int, form: Callable[[Tensor], Tensor]) -> bool:
     """Also tries very large and very small gradients, to find a threshold that step 1 does not reach."""
 
     def accumulated(*gradients: Tensor, scale: float = 1.0) -> Sketch:
         parameter.grad = None
         for gradient in gradients:
             with at_step(step), model.calls(f"the gradient hook on {name}", f"at step {step}", "hook"):
-                backward([parameter], [gradient * scale])
+                backward([parameter], [form(gradient * scale)])
         return sketch(parameter.grad, 1 / scale)
 
     generator = torch.Generator().manual_seed(0)

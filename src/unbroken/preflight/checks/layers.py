@@ -4,13 +4,12 @@ import gc
 import sys
 import time
 import weakref
-from contextlib import suppress
 
 import torch
 from torch import Tensor, nn
 
 from unbroken.device.interface import default_device
-from unbroken.errors import JobFailed, Refused
+from unbroken.errors import Refused
 from unbroken.numerics.batches import data_order, load_batch
 from unbroken.numerics.digests import NOTES
 from unbroken.numerics.model import Model
@@ -99,27 +98,26 @@ def check_repeatable(model: Model, index: int, *hashes_by_input: set[str]) -> No
 def check_loss(model: Model, index: int, inputs: Tensors) -> None:
     """Calls the loss many times on one output of the last layer, since a call counter may act only after a warm-up."""
     job, results, end = model.job, set[str](), time.monotonic() + _LOSS_SECONDS
-    with suppress(JobFailed):
-        batch = load_batch(model, data_order(job), 1, 0)
-        with model.calls(f"the forward pass of {model.name(index)}", "at step 1", "forward", index, 1, 0):
-            output = model.forward(index)(*(tree_map_only(Tensor, Tensor.clone, inputs) if index else batch.inputs))
-        for _ in range(min(_LOSS_CALLS, job.steps * data_order(job).micro_batches)):
-            with model.calls("the loss", "at step 1", "loss", 1, 0):
-                arguments = tree_map_only(Tensor, Tensor.clone, (output, batch.target))
-                if any(not isinstance(leaf, Tensor | int | float | str | None) for leaf in tree_leaves(arguments)):
-                    return  # Such an argument cannot be copied, and the loss may change it in place.
-                loss, count = checked_loss(returned := model.loss(*arguments))
-            if not results and getattr(returned[1], "requires_grad", False):
-                _check_count(model, index, inputs)
-            results.add(repr((loss.item(), count, checked_metrics(returned))))
-            if len(results) > 1:
-                raise Refused(
-                    f"The loss, after {model.name(index)}, cannot be made exact: called again and again on the same "
-                    "output, it gave different results. Each worker calls it for other micro-batches, so it must not "
-                    "count its calls or keep running statistics. Compute it from the output and the target alone."
-                )
-            if time.monotonic() > end:
-                return
+    batch = load_batch(model, data_order(job), 1, 0)
+    with model.calls(f"the forward pass of {model.name(index)}", "at step 1", "forward", index, 1, 0):
+        output = model.forward(index)(*(tree_map_only(Tensor, Tensor.clone, inputs) if index else batch.inputs))
+    for _ in range(min(_LOSS_CALLS, job.steps * data_order(job).micro_batches)):
+        with model.calls("the loss", "at step 1", "loss", 1, 0):
+            arguments = tree_map_only(Tensor, Tensor.clone, (output, batch.target))
+            if any(not isinstance(leaf, Tensor | int | float | str | None) for leaf in tree_leaves(arguments)):
+                return  # Such an argument cannot be copied, and the loss may change it in place.
+            loss, count = checked_loss(returned := model.loss(*arguments))
+        if not results and getattr(returned[1], "requires_grad", False):
+            _check_count(model, index, inputs)
+        results.add(repr((loss.item(), count, checked_metrics(returned))))
+        if len(results) > 1:
+            raise Refused(
+                f"The loss, after {model.name(index)}, cannot be made exact: called again and again on the same "
+                "output, it gave different results. Each worker calls it for other micro-batches, so it must not "
+                "count its calls or keep running statistics. Compute it from the output and the target alone."
+            )
+        if time.monotonic() > end:
+            return
 
 
 def _check_count(model: Model, index: int, inputs: Tensors) -> None:
@@ -127,13 +125,12 @@ def _check_count(model: Model, index: int, inputs: Tensors) -> None:
     weights = [weight for weight in model.layers[index].parameters() if weight.requires_grad]
     given = [None if one is None else one.detach().requires_grad_(one.requires_grad) for one in inputs]
     leaves, moved = [*weights, *(one for one in given if one is not None and one.requires_grad)], []
-    with suppress(JobFailed):
-        batch = load_batch(model, data_order(model.job), 1, 0)
-        with model.calls(f"the forward pass of {model.name(index)}", "at step 1", "forward", index, 1, 0):
-            output = model.forward(index)(*(tree_map_only(Tensor, Tensor.clone, given) if index else batch.inputs))
-            if isinstance(count := model.loss(output, batch.target)[1], Tensor) and count.requires_grad:
-                gradients = torch.autograd.grad(count, leaves, allow_unused=True)
-                moved = [one is not None and bool(one.to_dense().any()) for one in gradients]
+    batch = load_batch(model, data_order(model.job), 1, 0)
+    with model.calls(f"the forward pass of {model.name(index)}", "at step 1", "forward", index, 1, 0):
+        output = model.forward(index)(*(tree_map_only(Tensor, Tensor.clone, given) if index else batch.inputs))
+        if isinstance(count := model.loss(output, batch.target)[1], Tensor) and count.requires_grad:
+            gradients = torch.autograd.grad(count, leaves, allow_unused=True)
+            moved = [one is not None and bool(one.to_dense().any()) for one in gradients]
     if any(moved[: len(weights)]):
         raise Refused(
             f"The count that the loss returns depends on the weights of {model.name(index)}. A step divides by it as "

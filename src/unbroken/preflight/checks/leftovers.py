@@ -39,6 +39,7 @@ from unbroken.preflight.checks.backward import trial_forward
 from unbroken.preflight.checks.evaluation import evaluation_digest, rebuild
 from unbroken.preflight.checks.single_graph import backward_in_graph, copies, fake_update
 from unbroken.preflight.checks.sketches import outputs_digest
+from unbroken.preflight.checks.unmade import Check, must_run
 from unbroken.preflight.checks.value_flow import Flow, Key, PassCode, attribute_key, eagerly
 from unbroken.preflight.definitions import BEFORE_THE_JOB, is_the_job_s
 from unbroken.preflight.spot_checks.side_effects import is_library, items_of
@@ -87,14 +88,20 @@ class Leftovers:
         suspects = [*self.changing, *(place for place in self._places.values() if _moves_unseen(place.value))]
         if not (suspects or reads_step):
             return False
-        with suppress(JobFailed), eagerly():
+        has_tried_steps = False
+
+        def trial() -> None:
+            nonlocal has_tried_steps
             code = PassCode(self._run)
             self._check_logs_only(code, suspects)
             if reads_step and (names := self._set_from_the_step(code)):
                 self._check_any_order(inputs, steps := self._steps_to_try(code), names)
                 self._check_logs_only(code, self._counts_of_steps(inputs, steps))
-                return True
-        return False
+                has_tried_steps = True
+
+        with eagerly():
+            must_run(self._model.job, Check.COUNTS, trial)
+        return has_tried_steps
 
     def _check_logs_only(self, code: PassCode, suspects: list[_Place]) -> None:
         owners = {key: place.owner for place in suspects for key in self._keys_of(place, code)}

@@ -4,12 +4,12 @@ The loss is given every row twice. A sum then doubles, and each row keeps its gr
 of its gradient. Terms that are random, or that compare rows, may follow neither pattern exactly. Such a loss is refused
 if both its value and its gradient for each counted item fall to about a half.
 
-A loss that takes only one size of batch cannot be tried so. It is refused if it averages, and does not multiply back.
+A loss that takes only one size of batch cannot be tried so. It is refused if most of it is an average.
 """
 
 import math
 import statistics
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import partial
 from typing import Any, NamedTuple
@@ -19,7 +19,8 @@ from torch import Tensor
 from torch.overrides import TorchFunctionMode
 
 from unbroken.errors import JobFailed, Refused
-from unbroken.numerics.batches import load_batch
+from unbroken.job import way_on
+from unbroken.numerics.batches import Batch, load_batch
 from unbroken.numerics.model import Model
 from unbroken.numerics.outputs import checked_loss
 from unbroken.numerics.tensors import Tensors
@@ -30,9 +31,14 @@ _TOLERANCE = 0.03
 """Relative. It allows for the rounding of bfloat16, and a sum differs from a mean by a factor of 2."""
 _DRAWS = 32
 """Trials of a loss that draws random numbers."""
+_MOST_OF_THE_LOSS = 1.75
+"""By this factor a loss grows if three quarters of it are doubled."""
 _MOST_MICRO_BATCHES = 16
 _FEW_ELEMENTS = 1 << 18
 """An output up to this size is cheap to try further, with up to four copies."""
+
+_NAME = "check for a mean"
+"""In `Job.unchecked`."""
 
 _Loss = Callable[[Any, Any], Any]
 
@@ -48,8 +54,10 @@ class _Result(NamedTuple):
 class _Operations(TorchFunctionMode):
     """Notes how the tensors that have a gradient are scaled and averaged."""
 
-    def __init__(self) -> None:
+    def __init__(self, doubled: Sequence[float] = ()) -> None:
+        """Given the factors to be `doubled`, it doubles the result of each product with one, and of each average."""
         super().__init__()
+        self._doubled = doubled
         self.factors: set[float] = set()
         """The numbers by which they are multiplied. A division counts as the reciprocal."""
         self.averages_rows = False
@@ -57,47 +65,74 @@ class _Operations(TorchFunctionMode):
     def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         name, kwargs = getattr(func, "__name__", ""), kwargs or {}
         result = func(*args, **kwargs)
-        if isinstance(result, Tensor) and result.requires_grad:
-            numbers = [float(argument) for argument in args if _is_number(argument)]
-            if "mul" in name:
-                self.factors.update(numbers)
-            elif "div" in name:
-                self.factors.update(1 / number for number in numbers if number)
-            elif name in ("mean", "nanmean"):
-                self.averages_rows |= result.shape[:1] != args[0].shape[:1]
-            self.averages_rows |= kwargs.get("reduction") in ("mean", "batchmean")
+        if not (isinstance(result, Tensor) and result.requires_grad):
+            return result
+        numbers = [float(argument) for argument in args if _is_number(argument)]
+        factors = numbers if "mul" in name else [1 / number for number in numbers if number and "div" in name]
+        averages = name in ("mean", "nanmean") and result.shape[:1] != args[0].shape[:1]
+        averages |= kwargs.get("reduction") in ("mean", "batchmean")
+        self.factors.update(factors)
+        self.averages_rows |= averages
+        if self._doubled and (averages or _any_is_close(factors, self._doubled)):
+            return result.mul_(2) if name.endswith("_") and result is args[0] else result * 2
         return result
 
     def has_factor(self, *wanted: float) -> bool:
-        return any(math.isclose(factor, one, rel_tol=1e-3) for factor in self.factors for one in wanted)
+        return _any_is_close(self.factors, wanted)
+
+
+def _any_is_close(factors: Iterable[float], wanted: Sequence[float]) -> bool:
+    return any(math.isclose(factor, one, rel_tol=1e-3) for factor in factors for one in wanted)
 
 
 @at_step(1)
 def check_loss_is_a_sum(model: Model, index: int, inputs: Tensors) -> None:
     """`index` is the last layer's."""
+    if _NAME in model.job.unchecked:
+        return
     layer, loss = model.forward(index), model.loss
-    with suppress(JobFailed):
-        batch = load_batch(model, model.order, 1, 0)
-        arguments = inputs if index else batch.inputs
-        with model.calls(f"the forward pass of {model.name(index)}", "at step 1", "forward", index, 1, 0):
-            output = layer(*tree_map_only(Tensor, Tensor.clone, arguments))
-        tried: _Loss = loss
-        if not any(map(_has_rows, tree_leaves(output))):  # The last layer has reduced the rows itself.
-            tried, output = lambda given, target: loss(layer(*given), target), arguments
-        for target in _targets_like(model, batch.target):
-            run = partial(_run, model, tried, output, target, with_gradients=False)
-            if (once := run(copies=1)).items not in (0, 1):  # The mean of one item is also its sum.
-                break
-            if once.items and run(copies=2).items == 1:  # A step is then the average of the micro-batches' means.
-                return
-        else:
+    batch = load_batch(model, model.order, 1, 0)
+    arguments = inputs if index else batch.inputs
+    with model.calls(f"the forward pass of {model.name(index)}", "at step 1", "forward", index, 1, 0):
+        output = layer(*tree_map_only(Tensor, Tensor.clone, arguments))
+    tried: _Loss = loss
+    if not any(map(_has_rows, tree_leaves(output))):  # The last layer has reduced the rows itself.
+        tried, output = lambda given, target: loss(layer(*given), target), arguments
+    try:
+        _run(model, tried, output, batch.target, copies=1, with_gradients=False)
+    except JobFailed:  # It may put a hook on the output. A graph costs memory, so only such a loss gets one.
+        tried = partial(_with_a_graph, tried)
+        _run(model, tried, output, batch.target, copies=1, with_gradients=False)
+    with suppress(JobFailed):  # The loss need not take twice the rows, or another micro-batch's target.
+        _refuse_a_mean(model, tried, output, batch)
+
+
+def _with_a_graph(loss: _Loss, output: Any, target: Any) -> Any:
+    def attached(tensor: Tensor) -> Tensor:
+        return tensor.requires_grad_().clone() if tensor.is_floating_point() and tensor.is_leaf else tensor
+
+    return loss(tree_map_only(Tensor, attached, output), target)
+
+
+def _refuse_a_mean(model: Model, loss: _Loss, output: Any, batch: Batch) -> None:
+    for target in _targets_like(model, batch.target):
+        run = partial(_run, model, loss, output, target, with_gradients=False)
+        if (once := run(copies=1)).items not in (0, 1):  # The mean of one item is also its sum.
+            break
+        if once.items and run(copies=2).items == 1:  # A step is then the average of the micro-batches' means.
             return
-        if count := _count_beside_a_mean(model, tried, output, target, len(batch.examples), once):
-            raise Refused(
-                f"The loss returns a mean beside the count {count:g}: given every example twice, it did not "
-                "double. A step divides by the count, so the loss and the gradient would be divided twice. Return the "
-                'sum, as with reduction="sum" or `mean * count`, and take the count from the batch.'
-            )
+    else:
+        return
+    if count := _count_beside_a_mean(model, loss, output, target, len(batch.examples), once):
+        raise Refused(
+            f"The loss returns a mean beside the count {count:g}: given every example twice, it did not "
+            "double. A step divides by the count, so the loss and the gradient would be divided twice. Return the "
+            f'sum, as with reduction="sum" or `mean * count`, and take the count from the batch. {_way_on(model)}'
+        )
+
+
+def _way_on(model: Model) -> str:
+    return f"If you are sure that it is a sum, {way_on('unchecked', [*model.job.unchecked, _NAME])}."
 
 
 def _targets_like(model: Model, first: Any) -> Iterator[Any]:
@@ -120,7 +155,7 @@ def _count_beside_a_mean(model: Model, loss: _Loss, output: Any, target: Any, ex
     try:
         twice = run(copies=2, with_gradients=False)
     except JobFailed:
-        _refuse_averaging(run, once.items, examples, is_a_sum)
+        _refuse_averaging(model, run, once.items, examples, is_a_sum)
         return 0
     shapes = [leaf.shape for leaf in tree_leaves(output) if _has_rows(leaf)]
     is_small = sum(shape.numel() for shape in shapes) <= _FEW_ELEMENTS
@@ -138,14 +173,20 @@ def _count_beside_a_mean(model: Model, loss: _Loss, output: Any, target: Any, ex
     if counts_rows or is_constant:
         whole, halves = (run(copies=copies, with_gradients=True).gradients for copies in (1, 2))
         if stays and not any(half[1].any() for half in halves):  # It has cut the second copy off.
-            _refuse_averaging(run, once.items, examples, is_a_sum)
+            _refuse_averaging(model, run, once.items, examples, is_a_sum)
             return 0
         error = math.hypot(*(_norm(2 * half - full) for full, half in zip(whole, halves, strict=True)))
         if error < _TOLERANCE * math.hypot(*map(_norm, whole)):
             return once.items
         del whole, halves
     # A contrastive loss jumps when a row first meets its own copy, so two copies are better compared with four.
-    return once.items if _thins_out(run, 2 if is_small else 1) and not is_a_sum() else 0
+    if not _thins_out(run, 2 if is_small else 1) or is_a_sum():
+        return 0
+    if not is_small:  # A loss that pairs the halves of its batch, as DPO does, jumps there too.
+        with suppress(JobFailed):
+            if math.isclose(run(copies=4, with_gradients=False).loss, 2 * twice.loss, rel_tol=_TOLERANCE):
+                return 0
+    return once.items
 
 
 def _thins_out(run: Callable[..., _Result], copies: int) -> bool:
@@ -202,15 +243,23 @@ def _grows_by(model: Model, loss: _Loss, output: Any, target: Any, examples: int
     return False
 
 
-def _refuse_averaging(run: Callable[..., _Result], count: float, examples: int, is_a_sum: Callable[[], bool]) -> None:
-    found = _operations(run)
+def _refuse_averaging(
+    model: Model, run: Callable[..., _Result], count: float, examples: int, is_a_sum: Callable[[], bool]
+) -> None:
+    """Such an operation may be anywhere, as in `logits / 8`. So doubling its result must about double the loss."""
     sizes = {count, examples} - {1}
+    with _Operations() as found:
+        usual = run(copies=1, with_gradients=True).loss
     averages = found.averages_rows or found.has_factor(*(1 / size for size in sizes))
-    if averages and not found.has_factor(*sizes) and not is_a_sum():
+    if not averages or found.has_factor(*sizes) or is_a_sum():
+        return
+    with _Operations(doubled=[1 / size for size in sizes]):
+        doubled = run(copies=1, with_gradients=True).loss
+    if usual and doubled / usual > _MOST_OF_THE_LOSS:
         raise Refused(
             f"The loss probably returns a mean beside the count {count:g}: it averages, and it takes only one size of "
             "batch, so no trial can tell. A step divides by the count, so a mean would be divided twice. Return the "
-            'sum, as with reduction="sum" or `mean * count`. If it is a sum already, let it take any number of rows.'
+            f'sum, as with reduction="sum" or `mean * count`. {_way_on(model)}'
         )
 
 
@@ -227,7 +276,7 @@ def _run(
     leaves: list[Tensor] = []
 
     def repeated(tensor: Tensor) -> Tensor:
-        return torch.cat([tensor.detach()] * copies) if tensor.ndim else tensor.detach().clone()
+        return torch.cat([tensor.detach()] * copies) if tensor.ndim and copies > 1 else tensor.detach().clone()
 
     def differentiable(tensor: Tensor) -> Tensor:
         if not (with_gradients and _has_rows(tensor)):

@@ -10,7 +10,6 @@ import re
 import sys
 import time
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
 from types import ModuleType
 from typing import Any
 
@@ -21,6 +20,7 @@ from unbroken.errors import Refused
 from unbroken.job import Job, way_on
 from unbroken.numerics.after_step import has_after_step
 from unbroken.numerics.model import Model
+from unbroken.numerics.names import LOADING
 from unbroken.preflight.checks.shared_globals import GlobalUses, global_uses, overlaps
 from unbroken.preflight.checks.value_flow import Flow, Function, PassCode
 from unbroken.preflight.texts.slicing import called_name
@@ -46,9 +46,10 @@ class Outside(msgspec.Struct, frozen=True):
 def check_outside(model: Model, index: int, run: Callable[[], object]) -> Outside:
     """`run` repeats one pass of the layer."""
     owners = [module for module in model.layers[index].modules() if has_after_step(module)]
-    with _without_loads(model):
-        code = PassCode(run, [module.after_step for module in owners], _NOT_READ)
-        uses = global_uses(code, run)
+    with model.calls.noting() as call_name:
+        after_steps = [module.after_step for module in owners]
+        code = PassCode(run, after_steps, _NOT_READ, is_reading=lambda: call_name[0] not in ("", *LOADING))
+    uses = global_uses(code, run)
     buffers = {name for owner in owners for module in owner.modules() for name, _ in module.named_buffers("", False)}
     name = model.name(index) + " or the loss" * (index == len(model.job.layers) - 1)
 
@@ -103,27 +104,6 @@ def refuse_shared_globals(job: Job, layers: dict[str, Outside]) -> None:
 
 def _way_on(job: Job, name: str) -> str:
     return f"If it changes no result that you rely on, {way_on('unchecked', [*job.unchecked, name])}."
-
-
-@contextmanager
-def _without_loads(model: Model) -> Iterator[None]:
-    """Hides the loads of batches from `PassCode`."""
-
-    @contextmanager
-    def loading() -> Iterator[None]:
-        profile = sys.getprofile()
-        sys.setprofile(None)
-        try:
-            with usual():
-                yield
-        finally:
-            sys.setprofile(profile)
-
-    usual, model.loading = model.loading, loading
-    try:
-        yield
-    finally:
-        model.loading = usual
 
 
 def _calls_in(code: PassCode) -> Iterator[tuple[Function, ast.Call]]:

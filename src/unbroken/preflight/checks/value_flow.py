@@ -56,13 +56,18 @@ class PassCode:
     """The job's functions that `run` calls, and those that they name. Of a library, modules and data sets count."""
 
     def __init__(
-        self, run: Callable[[], object], after_steps: Iterable[Any] = (), unread: Collection[str] = ()
+        self,
+        run: Callable[[], object],
+        after_steps: Iterable[Any] = (),
+        unread: Collection[str] = (),
+        is_reading: Callable[[], bool] = lambda: True,
     ) -> None:
         """Autograd must stay in this thread, as it would not on a GPU.
 
-        The methods `after_steps` are read without being called. The code of the packages `unread` is left out.
+        The methods `after_steps` are read without being called. The code of the packages `unread` is left out, and
+        so is what runs while it is not `is_reading`.
         """
-        self._unread = unread
+        self._unread, self._is_reading = unread, is_reading
         self.also_unread: set[str] = set()
         """The names of their functions that have run. `super().forward` may be one of those."""
         self.give_nothing: set[Function] = set()
@@ -102,7 +107,7 @@ class PassCode:
     def _note_call(self, frame: FrameType, event: str, result: object) -> None:
         if event == "return" and result is None:
             self.give_nothing.update(self._lambdas.get(frame.f_code, ()))
-        if event != "call":
+        if event != "call" or not self._is_reading():
             return
         if not self._reads(frame):
             self.also_unread.update([frame.f_code.co_name] if self._unread and _is_read(frame) else [])

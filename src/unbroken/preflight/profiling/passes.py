@@ -159,6 +159,17 @@ class LayerRunner:
         return PassMeasurement(step, kept, outputs_digest(results, step.losses), activation_bytes, largest, *times)
 
 
+def usable_after_update(model: Model, index: int, runner: LayerRunner, inputs: Tensors) -> LayerRunner:
+    """The `runner`, or one for a new build if its layer raises now. The update was made from random gradients."""
+    with suppress(JobFailed):
+        runner.again()
+        return runner
+    model.keep(())
+    build_layer(model, index)
+    (runner := LayerRunner(model, index, inputs)).first()
+    return runner
+
+
 def build_layer(model: Model, index: int) -> None:
     """Builds a layer with its tied weights from their first uses, since other builders need not initialize those."""
     try:

@@ -3,6 +3,7 @@
 import re
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import partial
 from typing import NamedTuple
 
 import msgspec
@@ -43,6 +44,7 @@ from unbroken.preflight.checks.optimizer_settings import (
 )
 from unbroken.preflight.checks.outside import Outside, check_outside
 from unbroken.preflight.checks.sketches import outputs_digest
+from unbroken.preflight.checks.unmade import Check, must_run
 from unbroken.preflight.fingerprint import OWN_MODES, Definition
 from unbroken.preflight.profile import Cost, LayerProfile
 from unbroken.preflight.profiling.passes import (
@@ -52,6 +54,7 @@ from unbroken.preflight.profiling.passes import (
     build_layer,
     forward_second_micro_batch,
     recomputed_bytes,
+    usable_after_update,
 )
 from unbroken.preflight.profiling.signatures import is_repeat, keeps_second_input, layer_signature, type_of, types_of
 from unbroken.preflight.profiling.survey import LayerSurvey
@@ -210,8 +213,8 @@ def _probe(
         # A running maximum, or a scale taken from the first input, shows only between different inputs.
         checks.check_repeatable(model, index, {fresh_digest, second_digest}, {p.digest for p in passes})
     if is_full and index == len(model.job.layers) - 1:
-        checks.check_loss(model, index, inputs)
-        check_loss_is_a_sum(model, index, inputs)
+        for check in (checks.check_loss, check_loss_is_a_sum):
+            must_run(model.job, Check.LOSS, partial(check, model, index, inputs))
     outside = check_outside(model, index, runner.again) if is_full else Outside()
     recomputed, largest_recomputed = recomputed_bytes(model, index, inputs)
     runner.update((with_rows if only_measures and with_rows else passes[-1]).step)
@@ -320,13 +323,11 @@ def _check_updated(
 
     Returns `LayerProbe.counts`, and the result of `Leftovers.check`.
     """
+    runner = usable_after_update(model, index, runner, inputs[0])
     before = counters.numbers(model, index)
     leftovers = Leftovers(model, index, runner.again)
-    try:
-        expected = runner.again().digest
-        leftovers.note_changes()
-    except JobFailed:  # The update was made from random gradients.
-        return False, False
+    expected = runner.again().digest
+    leftovers.note_changes()
     counts = bool(counters.changed(before, counters.numbers(model, index)) or counters.start_times(before))
     check_overlap(model, index, runner, inputs[1], expected, _RING_SIZE if leftovers.changing else 1)
     has_tried_steps = leftovers.check(inputs[0], reads_step)  # Before any other pass at a later step.

@@ -43,6 +43,7 @@ from unbroken.preflight.checks.layers import check_no_modes
 from unbroken.preflight.checks.optimizer_settings import settled_names
 from unbroken.preflight.checks.outside import refuse_shared_globals
 from unbroken.preflight.checks.plain_loop import GroupResult
+from unbroken.preflight.checks.unmade import Check, is_of_a_load, refuse_unless_declared
 from unbroken.preflight.checks.whole_model import plan_optimizers
 from unbroken.preflight.profiling.assembly import sparse_dims
 from unbroken.preflight.profiling.probe import LayerProbe
@@ -104,10 +105,12 @@ def check_layers(
         job = with_plan(job, plan) if has_other_optimizers else job
         return check_layers(job, limits, saved_step, pool, offered, () if has_other_optimizers else probes)
     (plain,) = pool.results(plain_loop)
-    plain, warnings = ([], [plain]) if isinstance(plain, str) else (plain, [])
+    if isinstance(plain, str):
+        refuse_unless_declared(job, Check.PLAIN_LOOP, plain)
+        plain = []
     compare_with_probes(job, probes, plain)
     refuse_shared_globals(job, {layer_name(index, one.profile.kind): one.outside for index, one in enumerate(probes)})
-    warnings += [_try_counters(job, index, probed, limits) for index, probed in enumerate(found) if probed.probe.counts]
+    warnings = [_try_counters(job, index, probed, limits) for index, probed in enumerate(found) if probed.probe.counts]
     if held:
         warnings += pool.results(held_out_check)
     for surveys in (layers.surveys, layers.surveys_in_order()):
@@ -175,7 +178,7 @@ def _plan_optimizers(job: Job, probes: list[LayerProbe], saved_step: int, limits
 
 
 def _try_counters(job: Job, index: int, probed: Probed, limits: Limits) -> str:
-    """Checks a layer that counts. A hang or a crash is left for training, with the warning that this returns."""
+    """Checks a layer that counts. A false count may hang or crash a sound layer, which only gives a warning."""
 
     def check() -> Iterator[None]:
         model = empty_model(job, log.announce)
@@ -189,15 +192,22 @@ def _try_counters(job: Job, index: int, probed: Probed, limits: Limits) -> str:
             limits = replace(limits, call_timeout=timeout, log=log)
             list(limits.subprocess(lambda _: f"layer {index}", check, Any).items())
     except JobFailed as error:
+        if not isinstance(error, NoAnswer):
+            refuse_unless_declared(job, Check.COUNTS, str(error))
         return skipped(f"the trial of layer {index} with other counts", error)
     return ""
 
 
 def _try_held_out(job: Job, held: HeldOut, layers: set[int], limits: Limits) -> str:
-    """An error, a hang or a crash is left for the first evaluation to report, with the warning that this returns."""
+    """A failed load, a hang or a crash is left for the first evaluation, with the warning that this returns."""
 
     def check() -> Iterator[None]:
-        check_held_out(empty_model(job, log.announce), held, layers)
+        try:
+            check_held_out(empty_model(job, log.announce), held, layers)
+        except JobFailed as error:
+            if not is_of_a_load(error):
+                refuse_unless_declared(job, Check.EVALUATION, str(error))
+            raise
         yield None
 
     try:

@@ -8,7 +8,7 @@ from typing import cast
 
 import msgspec
 
-from unbroken.agent.checking.preflight_runner.subprocesses import Limits, NoAnswer, Subprocess, skipped
+from unbroken.agent.checking.preflight_runner.subprocesses import Limits, NoAnswer, Subprocess
 from unbroken.comm import frames
 from unbroken.errors import JobFailed
 from unbroken.numerics.model import Model
@@ -39,15 +39,15 @@ class PlainLoopCheck:
     """Whether a window's isolated layers may run while the plain loop finishes that window."""
 
     def compare(self, windows: Sequence[LayerGroup]) -> list[GroupResult] | str:
-        """Returns the plain loop's records. If the job raises, returns a warning, and leaves the error for training."""
+        """Returns the plain loop's records. If the job raises, returns that error's text."""
         for variant in (Variant(), Variant(copy_inputs=True)):
             try:
                 return list(self._compare(windows, variant))
             except NoAnswer:
                 raise
             except JobFailed as error:
-                warning = skipped("the comparison with a plain loop", error)
-        return warning
+                failure = str(error)
+        return failure
 
     def _compare(self, windows: Sequence[LayerGroup], variant: Variant) -> Iterator[GroupResult]:
         with closing(self._chained(windows, variant)) as chain:

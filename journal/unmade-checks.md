@@ -1,0 +1,36 @@
+# A check that could not run refuses the job
+
+The preflight ignored an error of the job's in over thirty places, mostly [without a word](bugs/failed-check-counts-as-passed.md). One error after the made-up update skipped four checks at once.
+
+| option | result |
+|---|---|
+| Refuse at each of those places. | Not built. Many are no skipped check: a bad example must fail in its own step, and a later step need not suit the inputs of the first. |
+| Refuse only once step 1 has run without that error. | Not built. It needs a way from the preflight to the vote, and gains only another exit status. |
+| **Try again, then try another way, and then refuse.** | Chosen. `unchecked` takes the check's name. |
+
+| check | another way |
+|---|---|
+| of counts, overlap and added gradients, after the update | a new build, without the update |
+| of hooks on weights | sparse gradients |
+| of the loss | an output that has a graph |
+| the plain loop | copies between the layers, as before |
+| of the evaluation | none |
+
+An error in a load refuses nothing, since its step fails too.
+
+## What the rule deleted
+
+Six places that ignored an error, and the warning for the plain loop.
+
+## What is still passed over
+
+- Trials with values that the job never meets, where an error is an answer: false counts, twice the rows, a later step with the first step's inputs, and training inputs in eval mode.
+- The trials of counts for a layer that writes a log, since they run confined. The reading of its code covers it.
+- A trial within a step that raises. To stop there, we would first have to tell a transient error from a lasting one.
+- A hang or a crash in the trial of counts gives a warning. We first refused there, and a sound layer of the tests crashed on a false count.
+- A hang or a failed load in the check of the evaluation gives a warning.
+- `reference` pins its examples, but does not look for a `collate` that runs a program, or for a client in C.
+
+## A guess needs a second computation
+
+The check for a mean [refused sums](bugs/sum-is-taken-for-a-mean.md) by a constant that it had seen, and by a trial that paired a row with its own copy. Each now has to be confirmed, and both refusals name a way on.
