@@ -8,8 +8,8 @@ The cases had one cause: the code listed the writes that it knew, from `STORE_AT
 | rule | where |
 |---|---|
 | What a layer lacks cannot be read. A refusal that the model's code catches is raised again when the pass ends. | `unknown.py`, `values.py`, `shell.py` |
-| All that the model and a call's arguments lead to is compared around the call. A change that a later layer could read is logged by its path, hidden, or refused. | `reach.py`, `changes.py`, `roles.py` |
-| `forward` always runs. What it has changed when it is cut short is undone, and the last layer checks that this was meant. | `changes.py`, `backward_reads.py`, `generators.py` |
+| All that the model and a call's arguments lead to is compared around the call. A change that a later layer could read is logged by its path, hidden, or refused. | `reach.py`, `changes.py`, `roles.py`, `hidden.py` |
+| `forward` always runs. What it has changed when it is cut short is undone, and the last layer checks that this was meant. | `undoing.py`, `backward_reads.py`, `generators.py` |
 | If `forward` may take a new branch, a layer passes on every value that it can still reach. | `passing.py` |
 
 **What the rules deleted.** `shortcut.py`, and `attributes.py` with `assignable`, `may_prepare`, `Shared` and their readers of instructions. Also `_make_watched`, `_settings`, and the preflight's second attempt without a shortcut.
@@ -50,8 +50,27 @@ We also considered running `forward` to its end on stand-ins. Later results have
 The trial's own micro-batch at step 1 passes on nothing more. Stored runs pin that pass, and for 56 ordinary modules it has the same tensors as in 0.4.0. Six runs of 0.4.0 were resumed to confirm it.
 Two kinds of value are left out, and a later use of one stops the run: a large one that a block has put into its argument and the trial never read, such as a cache of keys and values, and a view of a value that goes on anyway.
 
+A module that asks for the step, or branches by chance, is also tried at steps 2 to 4. If one goes through the blocks again, as self-conditioning does, that round gets layers too.
+
+## Stored runs
+
+A stored run's fingerprint has only step 1. So `older_cuts.py` stops it, and names the fork, at the first pass that does something which the old layers lost.
+It errs towards the fork: a hook that only logs activations with their gradient, in a `forward` that asks for the step, counts too.
+
+## Wrong guesses
+
+The fuzzer found the first four, and an independent tester, a model, the others.
+
+- **A number in a shared object is a meter.** One that only the first block writes is a message, and was lost. It is now hidden from later blocks too.
+- **A block can read whatever it leads to.** With a callback it leads to the whole model, so each number that `forward` kept for a log was refused.
+- **The order of a call's changes is the same everywhere.** Containers that had been empty came last only in a worker's first such pass. Only the fuzzer's repeat with new layers showed that.
+- **An attribute that had a tensor in the trial always gets one.** It may be `None`, and was hidden then.
+- **All that changes beside a growing table is a cache.** That undid a lasting setting in silence, and refused a table that shrinks. Now only a table whose old part is unchanged is exempt, with the numbers that equal its sizes.
+- **Only numbers carry `forward`'s own lasting changes to a call.** A mask that is set in one step was undone in silence. The last layer now notes each use of what an earlier pass has left.
+- **A `ContextVar` is a global.** transformers collects its hidden states in one. It now counts as an argument, so `output_hidden_states` and `output_router_logits` train.
+
 ## What remains
 
-- A number that one block leaves in a global for another is not seen here, as with `layers`.
-- A branch that calls the blocks more often than the first micro-batch, or goes by a shape alone to a value that was dropped, stops the run.
-- A container of over 512 items is not watched, nor is an object of Python's own library or of C, such as a `queue.Queue`.
+- A number that one block leaves in a global for another is not seen here, as with `layers`. Nor is [a value in a queue, or a number that every block writes](bugs/block-leaves-a-value-unseen.md).
+- A branch that first calls the blocks more often after step 4, or goes by a shape alone to a value that was dropped, stops the run.
+- A container of over 512 items is not watched.

@@ -1,6 +1,7 @@
 """What `forward` first does after step 1 has had no comparison in the preflight. It is right, or stops the run."""
 
 import dataclasses
+import queue
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
@@ -15,10 +16,10 @@ from tests.cutting.test_ordinary import assert_follows_its_plain_loop
 from tests.cutting.test_refusals import job_with
 from tests.cutting.test_styles import cut, initial_state, plain_loop, whole_model
 from tests.jobs import late_modules, ordinary
-from tests.jobs.modules import WIDTH, Base, Block
+from tests.jobs.modules import WIDTH, Base, Block, Output
 from tests.support import inprocess
 from unbroken import at_step, current_step
-from unbroken.errors import UnbrokenError
+from unbroken.errors import Refused, UnbrokenError
 from unbroken.numerics.outputs import checked_outputs
 
 
@@ -283,3 +284,33 @@ def test_what_no_log_can_carry_stops_the_run(model: Callable[[], Base], reason: 
     job = cut(job_with(model))
     with pytest.raises(UnbrokenError, match=reason):
         inprocess.train(job)
+
+
+class LeavesAValueUnseen(Base):
+    class Inner(Block):
+        def forward(self, x: Tensor) -> Tensor:
+            is_rare = len(x) == 1 and current_step() == 2
+            if is_rare and self.way == "queue":
+                self.shared.losses.put(x.square().mean())
+            if is_rare and self.way == "number":
+                x = x / self.shared.size
+            self.shared.size = x.std().item() + 1
+            return super().forward(x)
+
+    def __init__(self, way: str) -> None:
+        super().__init__(self.Inner)
+        self.shared = SimpleNamespace(losses=queue.Queue(), size=1.0)
+        for block in self.blocks:
+            block.way, block.shared = way, self.shared
+
+    def forward(self, tokens: Tensor) -> Output:
+        self.shared.size = 1.0
+        logits, losses = super().forward(tokens), self.shared.losses
+        return Output(logits, sum(losses.get() for _ in range(losses.qsize())))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/block-leaves-a-value-unseen.md")
+@pytest.mark.parametrize("way", ["queue", "number"])
+def test_a_late_value_that_no_layer_watches_is_carried_or_refused(way: str) -> None:
+    with suppress(Refused):
+        assert_follows_its_plain_loop(job_with(partial(ordinary.seeded, partial(LeavesAValueUnseen, way))))

@@ -1,6 +1,7 @@
 """Modules that do something only after step 1, or only for some batches. Each must train as its plain loop does."""
 
 import dataclasses
+import threading
 from collections import OrderedDict, deque
 from functools import partial
 from types import SimpleNamespace
@@ -25,7 +26,7 @@ def is_padded(tokens):
 
 
 class Slots:
-    __slots__ = ("mask", "total")
+    __slots__ = ("local", "mask", "total")
 
 
 class LateMask(Base):
@@ -83,6 +84,8 @@ class LateLoss(Base):
                         self.queue.append(loss)
                     case "callback":
                         self.report(loss)
+                    case "thread's own":
+                        state.local.total = state.local.total + loss
                     case "in place":
                         state.total += loss
             return super().forward(x)
@@ -100,11 +103,12 @@ class LateLoss(Base):
 
     def forward(self, tokens):
         x, state, self.total = self.embed(tokens), Slots(), 0.0
-        state.total = torch.zeros(())
+        state.total, state.local = torch.zeros(()), threading.local()
+        state.local.total = 0.0
         self.recorder.outputs.clear()
         for block in self.blocks:
             x = block(x, state)
-        total = self.total + state.total + sum(self.queue)
+        total = self.total + state.total + state.local.total + sum(self.queue)
         self.queue.clear()
         for block in self.blocks if is_late() else ():
             try:
@@ -300,7 +304,7 @@ class AccumulatesInAMethod(Base):
         return super().body(x)
 
 
-_LOSSES = "function", "early attribute", "ordered", "queue", "callback", "in place", "hook"
+_LOSSES = "function", "early attribute", "ordered", "queue", "callback", "in place", "thread's own", "hook"
 MODELS = {
     **{f"mask by {way}": partial(LateMask, way) for way in ("argument", "object", "slots", "closure", "attribute")},
     **{f"loss by {way}": partial(LateLoss, way) for way in _LOSSES},

@@ -5,7 +5,9 @@ Each object has a path, by which another process finds its own copy. A path's st
 """
 
 import random
+import threading
 from argparse import Namespace
+from collections import ChainMap, UserDict, UserList
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from contextvars import ContextVar
@@ -40,6 +42,7 @@ MOST_ITEMS = 512
 _LARGEST_ARRAY = 1 << 16
 _OURS = ("torch", "unbroken", "numpy")
 _ITERATORS = tuple(map(type, (iter([0]), iter((0,)), iter(range(0)), reversed([0]))))
+_NAMESPACES = (SimpleNamespace, Namespace, UserDict, UserList, ChainMap, threading.local)
 _GENERATORS = (torch.Generator, random.Random, numpy.random.Generator, numpy.random.RandomState)
 
 
@@ -158,7 +161,7 @@ def is_plain_class(kind: type) -> bool:
     package = package_of(kind)
     is_ours = package.partition(".")[0] in _OURS and not package.startswith("torch.distributions")
     is_machinery = is_ours or is_standard(package) or issubclass(kind, (Tensor, type, ModuleType, *_GENERATORS))
-    return kind in (SimpleNamespace, Namespace, Globals) or (is_written_in_python(kind) and not is_machinery)
+    return issubclass(kind, (Globals, *_NAMESPACES)) or (is_written_in_python(kind) and not is_machinery)
 
 
 def is_the_job_s(thing: FunctionType | type | ModuleType) -> bool:
