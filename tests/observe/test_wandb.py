@@ -113,7 +113,9 @@ def test_a_bad_project_or_a_missing_extra_gets_one_message_and_writes_nothing(tm
     assert list(tmp_path.iterdir()) == []
 
 
-_IS_TOO_LATE = pytest.mark.xfail(strict=True, reason="journal/bugs/followed-tracker-lacks-a-first-point.md")
+_IS_TOO_LATE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/followed-tracker-lacks-a-first-point.md"
+)
 
 
 @pytest.mark.parametrize("is_followed", [False, pytest.param(True, marks=_IS_TOO_LATE)])
