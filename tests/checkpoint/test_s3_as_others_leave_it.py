@@ -12,8 +12,9 @@ from urllib.parse import parse_qs, unquote, urlsplit
 import pytest
 
 from tests.comm.test_etcd_tls import certify
+from tests.support.open_bugs import open_bug
 from unbroken.checkpoint.store import open_store
-from unbroken.checkpoint.store.base import Denied
+from unbroken.checkpoint.store.base import Denied, StoreError
 from unbroken.checkpoint.store.s3 import S3Store
 from unbroken.comm.secret import given_token
 from unbroken.errors import Refused
@@ -33,12 +34,17 @@ Serve = Callable[..., str]
 class _Bucket(BaseHTTPRequestHandler):
     """Has flat keys, as AWS has. The tests' real server makes a folder of a key that ends in a slash."""
 
+    allowed = ""
+    """As under a policy for one folder, keys and listings that begin otherwise are denied."""
+
     def do_GET(self) -> None:
         url = urlsplit(self.path)
         key = unquote(url.path).removeprefix("/bucket").lstrip("/")
         status, body = 404, b"<Error><Code>NoSuchKey</Code></Error>"
         if self.headers.get("x-amz-security-token") == "":
             status, body = 400, b"<Error><Code>InvalidToken</Code></Error>"
+        elif not (key or parse_qs(url.query)["prefix"][0]).startswith(self.allowed):
+            status, body = 403, b"<Error><Code>AccessDenied</Code></Error>"
         elif not key:
             status, body = 200, self._listing(parse_qs(url.query)["prefix"][0])
         elif key in OBJECTS:
@@ -82,6 +88,31 @@ def test_the_marker_of_a_folder_is_no_file_but_an_empty_file_is(serve: Serve) ->
     assert store.list("") == ["empty", "pins/0/a"]
     assert store.list("pins") == ["pins/0/a"]
     assert [path for path, _, _ in store.list_versions("pins")] == ["pins/0/a"]
+
+
+def expect_the_listing(folder: str, path: str) -> None:
+    try:
+        assert path in S3Store(LOCATION).list(folder)
+    except StoreError as error:
+        pytest.fail(str(error))
+
+
+@pytest.mark.parametrize("folder", ["pins/2", pytest.param("pins/0", marks=open_bug("listing-fails-for-one-key"))])
+def test_keys_for_one_folder_can_list_it_even_if_it_has_a_marker(
+    serve: Serve, monkeypatch: pytest.MonkeyPatch, folder: str
+) -> None:
+    monkeypatch.setitem(OBJECTS, "run/pins/2/a", b"a")
+    monkeypatch.setattr(_Bucket, "allowed", f"run/{folder}/")
+    serve()
+    expect_the_listing(folder, f"{folder}/a")
+
+
+@open_bug("listing-fails-for-one-key")
+@pytest.mark.parametrize("odd", ["run/pins//b", "run/pins/./b", "run/pins/a\tb"])
+def test_one_odd_key_does_not_hide_the_others(serve: Serve, monkeypatch: pytest.MonkeyPatch, odd: str) -> None:
+    monkeypatch.setitem(OBJECTS, odd, b"b")
+    serve()
+    expect_the_listing("pins", "pins/0/a")
 
 
 def test_a_private_authority_is_trusted_once_it_is_named(
