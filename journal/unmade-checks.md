@@ -26,6 +26,7 @@ Six places that ignored an error, and the warning for the plain loop.
 
 - Trials with values that the job never meets, where an error is an answer: false counts, twice the rows, a later step with the first step's inputs, and training inputs in eval mode.
 - The trials of counts for a layer that writes a log, since they run confined. The reading of its code covers it.
+- The trial for added gradients in the later layers of a cut module whose `forward` hooks an activation. The replay notices that `register_hook` is wrapped. We first refused there, which would have hit every hook that logs.
 - A trial within a step that raises. To stop there, we would first have to tell a transient error from a lasting one.
 - A hang or a crash in the trial of counts gives a warning. We first refused there, and a sound layer of the tests crashed on a false count.
 - A hang or a failed load in the check of the evaluation gives a warning.

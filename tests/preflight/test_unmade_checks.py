@@ -8,6 +8,8 @@ import pytest
 import torch
 from torch import Tensor, nn
 
+from tests.cutting import test_late_branches as late_branches
+from tests.jobs import modules
 from tests.preflight.test_mean_loss import job_with, tokens
 from tests.support import inprocess
 from unbroken.errors import Refused
@@ -79,6 +81,15 @@ def test_a_hook_that_takes_only_sparse_gradients_is_tried_with_those(hook: Any, 
             check_hooks(model)
     else:
         check_hooks(model)
+
+
+def test_a_cut_module_may_hook_an_activation_for_its_log() -> None:
+    class Logs(modules.Base):
+        def body(self, x: Tensor) -> Tensor:
+            x.register_hook(lambda _: None)
+            return super().body(x)
+
+    assert inprocess.probe(late_branches.cut(late_branches.job_with(Logs)))
 
 
 def test_a_loss_that_hooks_its_output_is_checked_too() -> None:
