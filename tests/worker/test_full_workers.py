@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.support.harness import Command, Event, sets, unbroken
+from tests.support.harness import PATIENCE, Command, Event, sets, unbroken
 from tests.support.inprocess import path
 from tests.support.servers import EtcdCluster, eventually
 from tests.worker.test_memory import MIB, peak
@@ -126,7 +126,6 @@ def test_training_keeps_to_the_plan(directory: Path, kind: str, size: int, layou
 def test_large_tensors_between_stages_are_planned_near_their_peak(directory: Path, workers: int) -> None:
     """With one micro-batch in flight, the fuller worker takes about 505 MiB."""
     layout = ("--workers", workers, "--stages", 2, "--schedule", "1f1b")
-    agree_on_footprint(open_store(str(directory), make=True), 311 * MIB)  # Its measurement varies by 2 MiB.
     with start(directory, *full("activations", 2), *layout, "--memory", "600MiB") as run:
         run.wait_for("step", lambda event: event["step"] == 3)
         assert max(map(peak, run.all("layout")[-1]["workers"])) <= 600 * MIB
@@ -136,17 +135,22 @@ def test_an_evaluation_keeps_to_a_plan_for_lockstep(directory: Path, tmp_path: P
     """Two workers send 64 MiB at a time to a third, which is slower in an evaluation."""
     (job := tmp_path / "job.py").write_text(WITH_A_SLOW_EVALUATION)
     layout = "--workers", 3, "--stages", 2
-    with start(tmp_path / "refused", job, *layout, "--memory", "700MiB") as refused:
-        least = re.search(r"needs (\d+) MiB, of which PyTorch and the job take (\d+) MiB", refused.wait(2).errors)
-    assert least and int(least[1]) - int(least[2]) <= 513
-    assert int(least[2]) <= 311, "an empty worker takes more memory than at bbf2f81a"
-    # Two starts measure PyTorch's share a little differently, so the second gets the first's figure.
-    agree_on_footprint(open_store(str(directory), make=True), int(least[2]) * MIB)
-    memory = int(least[1]) + 1  # For the rounding.
-    with start(directory, job, *layout, "--memory", f"{memory}MiB") as run:
-        run.wait_for("evaluated", lambda event: event["step"] >= 1)
-        workers = run.all("layout")[-1]["workers"]
-        assert sorted(worker["stage"] for worker in workers) == [0, 0, 1] and max(map(peak, workers)) <= memory * MIB
+    memory = 700
+    for _ in range(6):  # Each start measures PyTorch's share anew, so one that finds a little more is refused again.
+        with start(directory, job, *layout, "--memory", f"{memory}MiB") as run:
+            eventually(lambda run=run: run.all("evaluated") or run.process.poll() is not None, "a start", PATIENCE)
+            if not run.all("evaluated"):
+                least = re.search(r"needs (\d+) MiB, of which PyTorch and the job take (\d+) MiB", run.wait(2).errors)
+                assert least and int(least[1]) - int(least[2]) <= 513
+                assert int(least[2]) <= 311, "an empty worker takes more memory than at bbf2f81a"
+                memory = int(least[1]) + 2
+                continue
+            run.wait_for("evaluated", lambda event: event["step"] >= 1)
+            workers = run.all("layout")[-1]["workers"]
+            assert memory > 700 and sorted(worker["stage"] for worker in workers) == [0, 0, 1]
+            assert max(map(peak, workers)) <= memory * MIB
+            return
+    pytest.fail("the memory that a refusal names is never enough")
 
 
 def test_the_preflight_ends_although_a_layer_s_inputs_take_much_of_the_memory() -> None:
