@@ -170,6 +170,8 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [An edit goes unnoticed if `collate` opens the file in C, by a path that nothing holds](collate-reads-hidden-files.md) | open |
+| [A layer can act on whether a file exists, or on a global that every layer may set](layer-acts-on-a-flag.md) | open |
 | [A check of the preflight that raised counted as passed](failed-check-counts-as-passed.md) | fixed |
 | [`TokenShards` trained on ids of another width or byte order, and on a list of offsets](token-shards-misread-ids.md) | fixed |
 | [A layer acted on the clock, on an edited text or on another layer's global, and the run exited 0](layer-acts-on-something-outside.md) | fixed |

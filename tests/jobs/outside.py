@@ -149,6 +149,14 @@ def logs_the_item(h: Tensor) -> Tensor:
     return h * SHARED["scale"]
 
 
+def by_a_flag_file(h: Tensor) -> Tensor:
+    return h / 2 if Path("halve").exists() else h
+
+
+def sets_and_reads(h: Tensor) -> Tensor:
+    return sets_an_item(h) * SHARED["damping"]
+
+
 def of(*effects: Effect) -> list[Any]:
     return [partial(Layer, effect) for effect in effects]
 
@@ -166,6 +174,7 @@ ACTING = {
     "SHARED, by a setting": [partial(Flagged, True), partial(Flagged, False)],
 }
 """By the name that the refusal has."""
+UNSEEN = {"a flag file": of(by_a_flag_file), "a global of all": of(sets_and_reads, sets_and_reads)}
 SOUND = {
     "logs": [*of(logs_the_time), AfterStepLogs, Hooked],
     "another key": of(sets_an_item, logs_the_item),
@@ -187,7 +196,7 @@ class Patient:
 
 def job(case: str, unchecked: str = "") -> Job:
     return Job(
-        layers=(ACTING | SOUND)[case],
+        layers=(ACTING | UNSEEN | SOUND)[case],
         dataset=Patient(),
         loss=lambda output, target: ((output - target).square().sum(), len(target)),
         optimizer=lambda named: torch.optim.SGD([p for _, p in named], lr=0.01),

@@ -6,8 +6,9 @@ from types import SimpleNamespace
 import pytest
 import torch
 
-from tests.jobs.outside import ACTING, SOUND, STATE, job
+from tests.jobs.outside import ACTING, SOUND, STATE, UNSEEN, job
 from tests.support.harness import JOBS
+from tests.support.open_bugs import expect, open_bug
 from tests.support.preflight import outcomes
 from unbroken.numerics.model import empty_model
 from unbroken.preflight.checks import counters, leftovers
@@ -28,6 +29,12 @@ def test_the_way_on_lets_it_train() -> None:
 
 def test_logs_caches_and_patient_loaders_are_not_refused() -> None:
     assert outcomes(JOB, {case: {"case": case} for case in SOUND}) == dict.fromkeys(SOUND, (0, ""))
+
+
+@open_bug("layer-acts-on-a-flag")
+def test_a_layer_that_acts_on_a_flag_is_refused() -> None:
+    found = outcomes(JOB, {case: {"case": case} for case in UNSEEN})
+    expect(any(status == 2 for status, _ in found.values()), "both are accepted")
 
 
 def test_a_small_constant_is_no_reading_of_a_young_clock(monkeypatch: pytest.MonkeyPatch) -> None:
