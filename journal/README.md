@@ -245,7 +245,7 @@ The targets of 0.4, each with its figure, its bottleneck and what to try next:
 | GPUs | `--device cuda` passes on the stand-in, with tensors lent from device to device, and has never run on a GPU: all requests for one failed ([cuda.md](cuda.md)). | Unknown without a GPU. | `make test-cuda` on a GPU. |
 | Real pools | Two sites kept 94% of the speed at 20 Mbit/s ([sites.md](sites.md)), but a later run on a busy machine kept only 84% at 100. Nine hosts keep 90% under churn, and 87 to 89% if their memory is full, but 79 to 80% beside runs that load the disk ([newcomers-and-churn.md](newcomers-and-churn.md#a-newcomers-first-step)). 33 of 1,280 planned joins are over 3% slower, for a third holder. Large mixed pools have only been planned. | The 5 s or more that a new host takes to start, while two do the work of three. A lost site costs a restore. | Let a newcomer join in mid-step, timed on a quiet machine. Price transfers between sites, and the whole copies of a pair. |
 | No restore for one lost host, and cheap faults with a large state | 100 kills and freezes in two stages of two machines gave 12 undone steps and no restore ([earlier-state.md](earlier-state.md)). With 2 GiB, a join stalls for 1.2 to 2.4 s and a restore takes 3.2 to 4.2 s, where a copy takes 0.4 ([cost-of-a-fault.md](cost-of-a-fault.md#buckets-that-stay-and-reading-into-place)). | Building layers that are then overwritten, and a learner's last update. A stop in a stalled update outlasts [only one lost machine](bugs/two-lost-shares-in-a-stalled-update.md) of a stage. A frozen partner in an update is awaited until its eviction. | Let `CausalLM` build without drawing. Keep a large pair's whole copies off the disk. Undo a tie too. |
-| The user's own module, and a live run | `Job(model=...)` has the speed of a cut by hand, within the noise of 2%, and starts 5 s later for 16 blocks ([whole-modules.md](whole-modules.md)). `save`, `stop`, `drain`, `evaluate` and several held-out sets work, on up to 12 hosts, and so do [distributed checkpoints](distributed-checkpoints.md). | The first host, and `plan`, run the whole module three times in one process. `CausalLM` has its own trial and its own answers for other layers. | Compare the layers side by side. Give `CausalLM` the log at the next revision of the arithmetic. |
+| The user's own module, and a live run | `Job(model=...)` takes 1.4 times as long for a step as a cut by hand if its blocks are small, and starts 10 s later for 16 blocks ([state-not-bytecode.md](state-not-bytecode.md#what-it-costs)). `save`, `stop`, `drain`, `evaluate` and several held-out sets work, on up to 12 hosts, and so do [distributed checkpoints](distributed-checkpoints.md). | The first host, and `plan`, run the whole module three times in one process. `CausalLM` has its own trial and its own answers for other layers. | Compare the layers side by side. Give `CausalLM` the log at the next revision of the arithmetic. |
 | A resume with another future | Built for `lr_scheduler`, a `Mixture`'s weights and the evaluation ([another-future.md](another-future.md)). | The first update replays the schedule, for 3 to 6 s a layer state at step 100,000. Only the job file is sliced. | Replay once for all layer states of a kind. Slice other modules and files of settings. |
 | Steady tests | The gate, declared times and `make quick` exist ([steady-tests.md](steady-tests.md)). The suite has passed three times running, but the one run beside 16 busy processes showed a race, and has not been repeated since its fix. `make quick` takes 69 s on 16 cores. `.ci/run` takes 22 to 25 minutes, where the target is 20. | The failure detector keeps the real clock. | Run `make record` on an idle machine, since the record is of a busy one. It takes six tests of the store for quick, because they share a server, so those are marked by hand. |
 | src/ below 74,000 lines | 85,000. | The features added far more than they replaced, and hardly a line is dead or repeated. | [The deletions that cost a feature or a promise](what-could-go.md) come to 7,000 lines, so even those would not reach it. |

@@ -52,6 +52,18 @@ Two kinds of value are left out, and a later use of one stops the run: a large o
 
 A module that asks for the step, or branches by chance, is also tried at steps 2 to 4. If one goes through the blocks again, as self-conditioning does, that round gets layers too.
 
+## What it costs
+
+`benchmarks/whole_module.py --pairs 1 --workers 12` ran on 32 idle cores, before the rules (`9316f666`) and after them (`2e77cee3`) alternately. Its GPT has blocks of width 128, which is the worst case.
+
+| | before | after |
+|---|---|---|
+| the module's step over that of the cut by hand | 0.92, 1.01, 1.03 | **1.40, 1.40, 1.35** |
+| seconds until step 1 | 18.1, 14.0, 13.3 | 18.9, 16.7, 16.1 |
+
+The cost does not depend on a block's width. In one process on a busy machine, a middle layer's pass took 3 ms longer in a model of 12 blocks, and 6 ms longer with 32. Jobs with `layers` or `CausalLM` pay nothing.
+About half of it is the comparison, which covers the whole model four times in a pass. Left to try: around a call, compare only what that module leads to.
+
 ## Stored runs
 
 A stored run's fingerprint has only step 1. So `older_cuts.py` stops it, and names the fork, at the first pass that does something which the old layers lost.

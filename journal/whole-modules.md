@@ -40,6 +40,8 @@ Recording takes 3 ms for each block of the model, in every build of a layer. It 
 
 ## Speed
 
+These times are with the shortcut, which [has since been deleted](state-not-bytecode.md#what-it-costs).
+
 On 32 cores, `benchmarks/whole_module.py` trained local-12's GPT both ways at once, with 12 workers each (`60dbcfad`).
 
 | the module's step over that of the cut by hand | three pairs |
