@@ -29,7 +29,7 @@ PAGES = [README, *sorted(ROOT.glob("docs/*.md"))]
 WORD_BUDGETS = {"README.md": 900, "docs/*.md": 19_000, "CHANGELOG.md": 2000}
 """As `wc -w` counts. To make room, cut cases that no user must act on: see journal/manual.md."""
 KNOWN_ISSUES = "\n## Known issues\n"
-"""The README's last section, whose words do not count."""
+"""The README's last section, whose words count as the manual's."""
 EXTRA_ARGUMENTS = {
     "unbroken run examples/gpt.py": "--set blocks=2 --set width=16 --set sequence=16 --set batch=8",
     "unbroken run examples/llama.py": "--set steps=2 --set sequence=8 --set batch=8 --workers 2",
@@ -142,6 +142,8 @@ def test_no_command_hides_in_an_unmarked_block(page: Path) -> None:
 @pytest.mark.parametrize("pattern", WORD_BUDGETS)
 def test_the_manual_is_short(pattern: str) -> None:
     words = sum(len(page.read_text().partition(KNOWN_ISSUES)[0].split()) for page in ROOT.glob(pattern))
+    if pattern == "docs/*.md":
+        words += len(README.read_text().partition(KNOWN_ISSUES)[2].split())
     assert 0 < words <= WORD_BUDGETS[pattern]
 
 

@@ -170,6 +170,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [Without working checkers, a faulty machine's NaN can skip a sound step](skip-without-working-checkers.md) | **open** |
 | [An edit goes unnoticed if `collate` opens the file in C, by a path that nothing holds](collate-reads-hidden-files.md) | open |
 | [A layer can act on whether a file exists, or on a global that every layer may set](layer-acts-on-a-flag.md) | open |
 | [A check of the preflight that raised counted as passed](failed-check-counts-as-passed.md) | fixed |

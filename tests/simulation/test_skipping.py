@@ -11,6 +11,7 @@ from tests.simulation import instrumented
 from tests.simulation.arithmetic import Shape, Step
 from tests.simulation.script import Script
 from tests.simulation.test_going_back import state, training
+from tests.simulation.world import Violation
 from unbroken import events
 from unbroken.comm import messages as m
 from unbroken.numerics.step_result import NonFinite, StepStats
@@ -195,3 +196,15 @@ def test_a_run_whose_checkers_cannot_work_still_gets_past_the_step(monkeypatch: 
     attempts = get_nan(script := training(0, stages=2), monkeypatch, in_the_loss)
     script.until(lambda: any(one.result.skipped for one in script.leader.machine.log.decisions.values()))
     assert len(attempts.hosts) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/skip-without-working-checkers.md")
+def test_such_a_run_does_not_skip_on_the_word_of_a_faulty_machine(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(instrumented._SpotChecks, "confirm", lambda checks, *_: checks._worker.world.sleep(1))
+    script = training(0)
+    get_nan(script, monkeypatch, lambda step: sorted(step.computed) if step._worker.host == "h1" else [])
+    try:
+        script.until(lambda: state(script).barred_machines)
+    except Violation as violation:
+        assert violation.check == "replicas"
+        pytest.fail(f"a sound step was skipped: {violation}")

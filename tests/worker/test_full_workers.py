@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.support.harness import PATIENCE, Command, Event, sets, unbroken
+from tests.support.harness import Command, Event, sets, unbroken
 from tests.support.inprocess import path
 from tests.support.servers import EtcdCluster, eventually
 from tests.worker.test_memory import MIB, peak
@@ -135,22 +135,18 @@ def test_an_evaluation_keeps_to_a_plan_for_lockstep(directory: Path, tmp_path: P
     """Two workers send 64 MiB at a time to a third, which is slower in an evaluation."""
     (job := tmp_path / "job.py").write_text(WITH_A_SLOW_EVALUATION)
     layout = "--workers", 3, "--stages", 2
-    memory = 700
-    for _ in range(6):  # Each start measures PyTorch's share anew, so one that finds a little more is refused again.
-        with start(directory, job, *layout, "--memory", f"{memory}MiB") as run:
-            eventually(lambda run=run: run.all("evaluated") or run.process.poll() is not None, "a start", PATIENCE)
-            if not run.all("evaluated"):
-                least = re.search(r"needs (\d+) MiB, of which PyTorch and the job take (\d+) MiB", run.wait(2).errors)
-                assert least and int(least[1]) - int(least[2]) <= 513
-                assert int(least[2]) <= 311, "an empty worker takes more memory than at bbf2f81a"
-                memory = int(least[1]) + 2
-                continue
-            run.wait_for("evaluated", lambda event: event["step"] >= 1)
-            workers = run.all("layout")[-1]["workers"]
-            assert memory > 700 and sorted(worker["stage"] for worker in workers) == [0, 0, 1]
-            assert max(map(peak, workers)) <= memory * MIB
-            return
-    pytest.fail("the memory that a refusal names is never enough")
+    # Each measurement of PyTorch's share differs a little. A run keeps its first, so this one is begun with room.
+    with start(directory, job, *layout, "--memory", "2GiB") as first:
+        first.wait_for("layout")
+    with start(directory, job, *layout, "--memory", "700MiB") as refused:
+        least = re.search(r"needs (\d+) MiB, of which PyTorch and the job take (\d+) MiB", refused.wait(2).errors)
+    assert least and int(least[1]) - int(least[2]) <= 513
+    assert int(least[2]) <= 311, "an empty worker takes more memory than at bbf2f81a"
+    memory = int(least[1]) + 1  # For the rounding.
+    with start(directory, job, *layout, "--memory", f"{memory}MiB") as run:
+        run.wait_for("evaluated", lambda event: event["step"] >= 1)
+        workers = run.all("layout")[-1]["workers"]
+        assert sorted(worker["stage"] for worker in workers) == [0, 0, 1] and max(map(peak, workers)) <= memory * MIB
 
 
 def test_the_preflight_ends_although_a_layer_s_inputs_take_much_of_the_memory() -> None:
