@@ -232,6 +232,30 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 
 ## Open questions
 
+### The fixes after 0.4.0
+
+The [known issues](../README.md#known-issues) list each open bug. This is what the fixes cost, and what they left.
+
+| rule | what it cost | what is left |
+|---|---|---|
+| [The cut is compared with the untouched module](untouched-module.md) | 0.5 s at the start for a tiny GPT, and 5 to 12 s for a Llama of 35 million weights on four busy cores. A model that is not on `meta` must call `init_weights` itself. | `CausalLM` is compared with `from_pretrained` only in the tests. Packing is refused for the 57 types that leak in transformers, and added tokens for four types. Under a root in eval mode, a mode that a library has set is undone in silence. The search of the call stack stays, for stored runs. |
+| [A cut module's state is compared in every pass](state-not-bytecode.md) | **A step takes 1.35 to 1.40 times as long as with a cut by hand,** at width 128, where it took 0.92 to 1.03. The target is 1.05. | Compare only what a call leads to. At one point 42 of transformers' types, mostly mixtures of experts, were refused as a `model`. Nobody has counted again, or at 0.4.0. |
+| [`after_step` is sealed](sealed-after-step.md), and [a skip needs a second machine](bugs/skip-needed-a-new-layout.md) | 0.6 ms a step for each router. | A faulty machine that leaves within 32 steps, an update without a witness and a lost finding each have an attempt left, which nobody has made. |
+| [An order owes a step](what-an-order-owes.md), and [shown steps bind a resume](steps-that-were-shown.md) | More exits with 1. | A missing mount is refused only if etcd is on another machine and the folder is empty. Orders have not run with hundreds of hosts. |
+| [One table of the model's state](one-table.md) | A fork on other data needs `--sources new`, and some imports a flag. | `replay` compares only the weights of an earlier schedule's steps. |
+| [Optional work ends no worker](optional-work.md), and every worker copies its whole state | [Within the noise](earlier-state.md), which was over the allowed 3%. Wide groups were not timed. | Hosts and coordinators still die if they cannot start some threads. One of 33 freezes ended with a SIGKILL of unknown origin, and passed later. |
+| [Every example is pinned](example-pins.md), [layers act on nothing outside](outside.md), and [a check that could not run refuses](unmade-checks.md) | Up to twice the first epoch's time for a tiny job that only loads, in its first form. | Two detectors stay, for `collate`. The pins' bytes in each decision were not measured with many workers. |
+
+- **Independent testers found 26 bugs in 0.4.0, and 13 more in the first fixes,** of which 11 were new with those and 3 trained another model in silence. So each rule needs another tester. **Nobody has tried the pins, the rule on outside state, the checks of shards, or any fix of those 13.**
+- **src/ has grown from 85,000 to 92,000 lines.** The rules deleted 2,900.
+- **One reproducer still exits 1, and we think that it is wrong.** It compares Gemma 4's added tokens within 3e-4, but transformers' own noise moves that loss by 5e-3. `test_added_tokens_train_as_in_transformers` takes its place, and needs an independent reader.
+- **Two tests can still fail on a starved machine.** `test_no_survivor_runs_a_pass_twice` did at a load of 150 on 32 cores, where a new layout was rightly preferred to a repair. The tests of balancing, offloading and evictions keep the real clock. [A reader names three more](changed-tests.md#the-fixes-after-040).
+- **Not run on this code:** the older reproducers, `make simulate` as a whole, the storms, the audit, real hosts, and the timing of local-12 and llama-12 with all fixes. Three requests for a GPU got none.
+- **Leads, from reading:** a host that died first in an outage of the store trusts its stale note of shown steps. An emergency commit does not look for gaps in the history. Clock skew can make a resume after `stop` exit 143.
+  With sites, the whole model at times sat on one worker beside four spares. `_relies_on_one_rack` ignores the unnamed rack. `deploy/slurm.sh` restarts no task if `srun` itself exits 1. An unsaved table of 512 MiB costs 75 ms a step.
+
+### Speed, and older questions
+
 The targets of 0.4, each with its figure, its bottleneck and what to try next:
 
 | target | where it stands | bottleneck | next |
@@ -248,22 +272,19 @@ The targets of 0.4, each with its figure, its bottleneck and what to try next:
 | The user's own module, and a live run | `Job(model=...)` takes 1.4 times as long for a step as a cut by hand if its blocks are small, and starts 10 s later for 16 blocks ([state-not-bytecode.md](state-not-bytecode.md#what-it-costs)). `save`, `stop`, `drain`, `evaluate` and several held-out sets work, on up to 12 hosts, and so do [distributed checkpoints](distributed-checkpoints.md). | The first host, and `plan`, run the whole module three times in one process. `CausalLM` has its own trial and its own answers for other layers. | Compare the layers side by side. Give `CausalLM` the log at the next revision of the arithmetic. |
 | A resume with another future | Built for `lr_scheduler`, a `Mixture`'s weights and the evaluation ([another-future.md](another-future.md)). | The first update replays the schedule, for 3 to 6 s a layer state at step 100,000. Only the job file is sliced. | Replay once for all layer states of a kind. Slice other modules and files of settings. |
 | Steady tests | The gate, declared times and `make quick` exist ([steady-tests.md](steady-tests.md)). The suite has passed three times running, but the one run beside 16 busy processes showed a race, and has not been repeated since its fix. `make quick` takes 69 s on 16 cores. `.ci/run` takes 22 to 25 minutes, where the target is 20. | The failure detector keeps the real clock. | Run `make record` on an idle machine, since the record is of a busy one. It takes six tests of the store for quick, because they share a server, so those are marked by hand. |
-| src/ below 74,000 lines | 85,000. | The features added far more than they replaced, and hardly a line is dead or repeated. | [The deletions that cost a feature or a promise](what-could-go.md) come to 7,000 lines, so even those would not reach it. |
+| src/ below 74,000 lines | 92,000. | The features added far more than they replaced, and hardly a line is dead or repeated. | [The deletions that cost a feature or a promise](what-could-go.md) come to 7,000 lines, so even those would not reach it. |
 
 Not yet shown for the new rules on ledgers, forks, pins and names:
 
 - **Only the first 116 of `make fuzz`'s 2,200 jobs have run,** at `d3f2e6e0`, with no failure. `make platforms` last ran [at `fd492f3f`](platforms.md#checked-at-fd492f3f).
 - **Of the 331 reproducers of earlier releases, [322 passed in one run](old-reproducers.md) at `05fb316f`,** on a busy machine, and seven more when run again. Two show open bugs that `bbf2f81a` has too: evictions that wait for etcd, and [logins to a busy etcd](bugs/logins-swamp-a-busy-etcd.md). Next: run them on an idle machine, and time a job whose steps compute almost nothing, which seemed 8 to 10% slower than at `bbf2f81a`.
-- **`TokenShards` accepts** files that are read with too wide a type, and big-endian, float and TFRecord files. Nobody has trained on those.
-- **`reference` does not look for data from programs or from clients in C.** Only `run` and `join` do. The smaller trials of the preflight are still skipped without a word if they raise.
-- **A stored `CausalLM` run whose filter on names must be rewritten goes on only in a fork,** since its code has changed. A filter that is computed at run time gets no warning.
+- **`reference` does not look for data from programs or from clients in C.** Only `run` and `join` do.
 - **Two planted bugs pass the tests, as they did at `bbf2f81a`:** quotas that never change, and a kept attempt that forgets its deferred passes in `test_repair.py`.
 
 Faults:
 
 - **[An independent audit](audit-of-0-4.md) of the final code** found no wrong bit and no lost checkpoint in seven runs. In one, a resume with another schedule took 70 s for the allowed 60. An optimizer that refers to a large library can cost the preflight minutes once the job has a scheduler.
 - **The open bugs** are in [the index of bugs](bugs/README.md), and among the [known issues](../README.md#known-issues).
-- **An independent tester found silently wrong models under `Job(model=...)` in five of six rounds** ([test-of-cutting-and-sweeps.md](test-of-cutting-and-sweeps.md)). Those are fixed, and [a fifth round](test-of-futures-and-starts.md) found only refusals. [A sixth](test-of-late-branches.md) found more, on branches that the first micro-batch skips, which are fixed too. A draw from a GPU's generator that is none of PyTorch's named operations is not checked. Some guards read the module's code, so test it again. A number that one block writes to a global for another block, and only after step 1, still goes unnoticed, as it does with `layers`.
 - **Neither `make simulate` nor `make storm` passes, or has run whole** ([last-long-runs.md](last-long-runs.md)). Of 45,855 seeds, five still fail, which all pass at `bbf2f81a`. Ten pass only under [a weaker check of spares](changed-tests.md), and none with 100 workers ran. Of 21 storms, nine failed on evictions, three of the four on the final code among them. Next: keep [a woken coordinator from repeating an eviction](bugs/woken-coordinator-repeats-an-eviction.md), and run the storm on an idle machine, at `bbf2f81a` too.
 - **Late evictions in `unbroken chaos` are unexplained** while all hosts of a layout are lost or frozen.
 - **The simulation never lends sums in shared memory,** and few of its seeds spare a slow member of an all-reduce.

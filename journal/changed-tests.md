@@ -1992,3 +1992,53 @@ So these runs did not tell the two new forms apart. The reader's forms of the th
 
 `test_other_data_is_read_from_the_parent_s_position` and `test_a_new_data_set_is_read_from_the_parent_s_position` now give `--sources new`, [which such a fork needs](bugs/unrecognised-data-passed-for-new.md). Their assertions are the same.
 The plain loop of `tests/forks/test_dcp.py` has a warm-up and a decay, and steps its scheduler as the manual now says. No independent reader has seen these changes.
+
+## The fixes after 0.4.0
+
+An independent reader, a model, read every change to an existing test since `cb7db5fd`.
+
+| change | verdict |
+|---|---|
+| `worker/test_full_workers.py`: the evaluation's test starts up to six times, each with the memory that the last refusal named | **Weaker.** One refusal's figure plus 2 MiB had to be enough. Now it may be wrong four times, and the limit on the peak rises with it. As strict: two starts. |
+| The same file: the limit of 311 MiB for an empty worker, and the test of large tensors in 600 MiB | **May fail by chance.** Both depend on a measurement that varies by 2 MiB. The first is now drawn at each refusal. |
+| `simulation/test_skipping.py` replaces three tests of `test_going_back.py` | Those three are as strict: a second machine's checker must repeat every layer, and they have more layouts and faults. **Weaker in one case:** a new test demands a skip that no second machine has confirmed, if the checkers cannot work. The old tests and the manual always demand two machines. As strict: end it with the same check as the others. |
+| `audit/local/recording.py` still draws `--exchange torch` | **Weaker, without an edit.** That flag now means ZeroMQ between hosts, so `make audit` never runs Gloo. As strict: draw `torch-insecure`. |
+| `audit/recorder/plan.py`, `audit/scenarios.py`, `comm/test_p2p.py`, `coordinator/test_partitions.py`: `torch-insecure` | As strict. They still run Gloo. |
+| `data/test_start.py`: the refusal of "files that cannot be found" is gone, and `collate` asks the server and the program | For a data set, `test_example_pins.py` finds the edit instead. **Weaker for `collate`:** a job that was refused now trains on an edited file. That is an expected failure and a known issue. As strict: keep the refusal for `collate`. |
+| `cutting/test_styles.py`'s tests moved to `test_ordinary.py` | Stricter in that the plain loop has the untouched module's own weights. **Weaker in one assertion:** at least three layers, where it was one for each block plus one, which is four. The test of skipped replays went with that feature. |
+| `cli/test_orders.py`: the frozen host wakes after the stop | Stricter about steps and checkpoints. **Weaker:** the status is read only after that host has left. As strict: also read it before. |
+| `simulation/test_orders.py` runs the real commands | Much stricter. **Two things are lost:** an order to save before step 1, and running that test to the end. |
+| `worker/test_slow_loads.py`: 240 s for each ten steps, not for the run, and a timeout of 1,800 s, not 600 s | **Weaker,** as a limit on time that was raised to pass under load. The bits are compared as before. |
+| `simulation/conftest.py`: a timeout of 1,800 s, not 600 s | **A raised limit,** but only on real time. All limits in simulated time are the same. |
+| `test_docs.py`: the README's known issues are outside the budgets of words | **Weaker.** That list counted among the manual's words. As strict: count its 805 words there, which passes. The new checks of expected failures are stricter. |
+| `simulation/test_open_seeds.py` is deleted | As strict. Each of its five expected failures has a strict script, and another violation still fails it. |
+| `simulation/test_emergency.py`: the expected failure about a tie waits for the eviction | Fine. It was expected to fail before, and the part that is fixed has a passing test. |
+| `simulation/test_single_losses.py`, `worker/test_earlier_state.py`, `device/on_gpu.py`: whole copies for shares | They follow an intended change. More losses must be survived, and one expected failure now passes. |
+| The simulation's stand-ins: `arithmetic.py`, `instrumented.py`, `spot_checks.py`, `system.py`, `world.py`, `worker.py`, `host.py`, `run.py`, `script.py`, `storage_thread.py` | No check excuses more. A bug in optional work now fails the run, and all clocks are simulated. |
+| `simulation/test_known_issues.py`, `agent/test_findings.py`, `coordinator/test_large_runs.py`, `preflight/test_recompute.py`: marks name their bugs | As strict or stricter. The same tests are expected to fail. |
+| `worker/test_faulty_machine.py`: two expected failures are strict | Stricter. The step's number decides them, so they should not pass by chance. |
+| `agent/test_last_entry.py`, `cli/test_orders.py`, `data/test_late_reads.py`, `preflight/test_hidden_state.py`, `test_open_finds.py`, `worker/test_stall_timer.py`: expected failures now pass | Stricter. The part of the mount's bug that is left is still expected to fail. A first load that hangs now ends its host, and is not begun again. |
+| `data/test_token_widths.py`: pairs are accepted with `trust_dtype=True` | Fine. Without it they are refused as before, and the refusal names that way on. |
+| `cli/test_orders.py`: `save` waits and `stop` exits 1 if steps were lost | Follows an intended change, which P115 and P116 demand. |
+| `coordinator/test_retries.py`, `worker/test_trainer.py`: an update that raises is undone | Stricter: no restore. The case without a copy is kept. |
+| `cutting/test_refusals.py`, `test_late_branches.py`: six refusals are gone or have other modules | Fine. The temporary hook has a test that it trains. I ran the old modules: four follow their plain loops, and those with TorchScript and `vmap` are still refused. |
+| `cutting/test_initial_weights.py`: no call of `init_weights` | Follows an intended change, for which the changelog has an upgrade step. |
+| `integrations/test_any_model.py`, `all_types.py`: packed batches may be refused | Fine. A type must be refused exactly if its documents leak in transformers. |
+| `data/test_sources_of_forks.py`, `forks/test_recipes.py`: `--sources new` | Follows an intended change. The bits that are demanded are the same, and the refusal has a test. |
+| `forks/test_dcp.py`, `jobs/plain_twin.py`: another scheduler | As strict. The scheduler has more state, and the loop loads as the manual says. |
+| `observe/test_verdicts.py`: the status and the notes are lost too | As strict. It first asserts the new refusal. |
+| `observe/test_verify.py`, `checkpoint/test_large_shards.py`, `worker/test_memory.py`, `data/test_pinned_runs.py`, `jobs/failing_machine.py` | They follow new interfaces, and plant the same faults. |
+| `device/test_cuda.py`, `jobs/gpu_faults.py`: a check that raises refuses the job | Stricter. |
+| `support/suite/`, `support/plain_loop.py`, `job_fuzzer/`, `record.tsv`, and the files that only gain tests or imports | Nothing is weaker. No golden file has changed. |
+| New: `checkpoint/test_timeouts.py`, reads that get on | **May fail by chance,** though seldom. It has real threads and a limit of 0.5 s, and takes the first four reads to begin for the originals. |
+| New: `worker/test_shortages.py` | **May fail by chance** on starved cores. It freezes everything for 2.4 s of a deadline of 4 s, and allows no eviction. I did not see it fail. |
+| Most new files in `cutting/`, `forks/`, `integrations/`, `numerics/` and `jobs/`, and several in `simulation/` | Only searched for sleeps and clocks. None that I found decides a result. |
+
+What followed:
+
+- The evaluation's test no longer tries again. Its run first records a footprint, and the margin has fallen from 2 MiB to 1.
+- The skip without working checkers is [an open bug](bugs/skip-without-working-checkers.md), with an expected failure.
+- The known issues count among the manual's words.
+- The two raised limits stay. Both only tell a hang from a slow machine, and the slow loads had run into theirs in a CI beside other work.
+
+No independent reader has seen these answers.

@@ -170,6 +170,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [An import takes a folder whose save crashed between two ranks](import-of-a-crashed-save.md) | **open** |
 | [Without working checkers, a faulty machine's NaN can skip a sound step](skip-without-working-checkers.md) | **open** |
 | [An edit goes unnoticed if `collate` opens the file in C, by a path that nothing holds](collate-reads-hidden-files.md) | open |
 | [A layer can act on whether a file exists, or on a global that every layer may set](layer-acts-on-a-flag.md) | open |
@@ -443,6 +444,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [Whoever can write to the store can replace the weights](store-is-unsigned.md) | **open** |
 | [A burst of connections ends a host whose hard limit of open files is low](burst-exhausts-a-low-limit-of-files.md) | fixed |
 | [Another user of the machine could hang a run through its etcd, and read its dashboard](other-users-reach-etcd-and-the-dashboard.md) | fixed |
 | [On etcd's machine, `join` listened on whichever interface came first](join-listens-on-an-unrelated-interface.md) | fixed |
