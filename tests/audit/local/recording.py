@@ -44,7 +44,8 @@ def configure(arguments: argparse.Namespace, seed: int, store: str) -> dict:
     flags += rng.choice(([], [], [], ["--no-repair"])) + rng.choice(
         ([], [], ["--max-stages", str(arguments.stages or config["stages"])])
     )
-    flags += rng.choice(([], [], [], [], ["--exchange", "torch"])) + rng.choice(([], [], [], [], [], ["--fan-in", "2"]))
+    flags += rng.choice(([], [], [], [], ["--exchange", "torch-insecure"]))
+    flags += rng.choice(([], [], [], [], [], ["--fan-in", "2"]))
     config["flags"] = flags if arguments.flags is None else flags[:2] + arguments.flags.split()
     config |= {"features": arguments.features, "racks": {}, "small": []}
     if "cuda" in arguments.features:
