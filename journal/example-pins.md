@@ -17,14 +17,14 @@ An example's pin is its hash when it is loaded as in step 1 with one fixed seed.
 
 ## What the rule deleted
 
-The counts of bytes from `/proc`, with their allowances for buffers and rereads; the refusal of "files that cannot be found"; the refusal of a data set that runs a program; and `DataPlan.pins_examples`, with the three rules that set it.
+The count of the bytes that the data set reads, with its allowances for buffers and rereads; the refusal of a data set that reads hidden files or runs a program; and `DataPlan.pins_examples`, with the three rules that set it.
 
 The plan was to delete the watch on folders too. It stays, and can now only add pins. It alone covers a `collate` that opens files in C by an index, an edit before an example's first read, and the examples outside the sample.
 
 ## What remains
 
 - Of more than a million examples, a fixed sample of a million is pinned. An example that draws is pinned by one draw, and one that asks for the step by step 1. The rest depends on the pins of files.
-- A `collate` that opens files in C, by paths that neither the examples nor its attributes have, was refused if the trial saw it. Now nothing pins those files unless `data_files` names them.
+- We first dropped the count for `collate` too, and an independent reader objected: a job that had been refused was now unpinned. So a `collate` that reads over 32 bytes in C, from no file that is known, is refused again. One that also opens a file in Python passes, as it did.
 
 ## Cost
 

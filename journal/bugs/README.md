@@ -172,7 +172,6 @@ The README lists [all open bugs](../../README.md#known-issues).
 |---|---|
 | [An import takes a folder whose save crashed between two ranks](import-of-a-crashed-save.md) | **open** |
 | [Without working checkers, a faulty machine's NaN can skip a sound step](skip-without-working-checkers.md) | **open** |
-| [An edit goes unnoticed if `collate` opens the file in C, by a path that nothing holds](collate-reads-hidden-files.md) | open |
 | [A layer can act on whether a file exists, or on a global that every layer may set](layer-acts-on-a-flag.md) | open |
 | [A check of the preflight that raised counted as passed](failed-check-counts-as-passed.md) | fixed |
 | [`TokenShards` trained on ids of another width or byte order, and on a list of offsets](token-shards-misread-ids.md) | fixed |

@@ -10,7 +10,7 @@ So it was with a block of tokens that a mount showed under its old times. The sa
 **Cause.** Examples were pinned only if a trial at the start had seen bytes that no file explained. That count of bytes was too generous for the first cases, and took `/sys` for data in the last.
 The proof that a mount's cache cannot be noticed assumed old bytes, which do no harm.
 
-**Fix.** [What a data set returns is always pinned](../example-pins.md). The count of bytes and its refusal are gone.
+**Fix.** [What a data set returns is always pinned](../example-pins.md). Bytes are counted only for `collate`.
 
 **Test.** `tests/data/test_example_pins.py`.
 

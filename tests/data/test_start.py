@@ -285,13 +285,13 @@ def test_data_that_cannot_be_pinned_is_refused_unless_it_is_declared(store: Stor
     assert start(store, job) == []
 
 
-@pytest.mark.parametrize("source", ["a server", "another program"])
+@pytest.mark.parametrize("source", ["a server", "another program", "files that cannot be found"])
 def test_reads_that_python_does_not_report_are_refused(store: Store, tmp_path: Path, source: str) -> None:
     def read() -> int:
         if source == "a server":  # Over a connection that is older than the load.
             theirs.send(b"1")
             return int(ours.recv(1))
-        return int(subprocess.check_output(["cat", path()]))
+        return int(subprocess.check_output(["cat", path()])) if source == "another program" else read_in_c(path())
 
     def collate(rows: list[Tensor]) -> tuple[Tensor, Tensor]:
         return torch.stack(rows) + read(), torch.stack(rows)
@@ -299,7 +299,7 @@ def test_reads_that_python_does_not_report_are_refused(store: Store, tmp_path: P
     def path() -> bytes:
         return bytes.fromhex(hidden)
 
-    (file := tmp_path / "value").write_text("1")
+    (file := tmp_path / "value").write_text("1".ljust(64))
     hidden, before = bytes(file).hex(), connections()
     with socket.create_server(("127.0.0.1", 0)) as server, socket.create_connection(server.getsockname()) as ours:
         theirs, job = server.accept()[0], replace(JOB, dataset=X, collate=collate, steps=2)

@@ -17,7 +17,7 @@ names      gives a file the same name on every host, wherever its copy lies
 memory     hashes the data that `job()` has read into memory or generated
 job_reads  hashes the files that `job()` has read
 pass_files finds the files that the layers and the loss read
-unpinned   refuses data from a server, and `modules` tells whether the code of the loads has changed
+unpinned   refuses data from a server, or that `collate_reads` finds. `modules` tells whether their code has changed
 audit      Python's events about files, for all of these
 
 checkpoint/records/pins.py stores the pins. journal/pinned-data.md has the reasons for this design.

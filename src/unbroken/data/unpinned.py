@@ -1,6 +1,6 @@
-"""Refuses data that comes from a server, or that `collate` gets from another program.
+"""Refuses data that comes from a server, or that `collate` gets from another program or from hidden files.
 
-Either may give anything in the next epoch. The pins of the examples cannot vouch for it, since `collate` may do the
+Those may give anything in the next epoch. The pins of the examples cannot vouch for it, since `collate` may do the
 fetching, and a draw may choose what is fetched. So `Job.unpinned` must declare it.
 """
 
@@ -19,6 +19,7 @@ from typing import Any
 
 from unbroken.data import helper_process
 from unbroken.data.audit import TO_OTHER_PROCESSES, listening, path_in
+from unbroken.data.collate_reads import CollateReads
 from unbroken.errors import Refused
 from unbroken.job import EXAMPLES, Job, way_on
 from unbroken.numerics.reading import current_reading
@@ -68,11 +69,12 @@ class UnpinnedReads:
         self._opened: list[str] = []
         self._asks_others = self._collate_runs_a_program = False
         self._served_loads = self._program_loads = 0
+        self.of_collate = CollateReads()
 
     @contextmanager
     def loading(self) -> Iterator[None]:
         """Goes around the calls of the data set and of `collate`."""
-        with self._watching_connections(), listening(self._on_audit_event):
+        with self._watching_connections(), listening(self._on_audit_event), self.of_collate.loading():
             yield
         self._program_loads += self._collate_runs_a_program
         self._collate_runs_a_program = False
@@ -85,6 +87,9 @@ class UnpinnedReads:
             raise Unpinnable(job, SERVER)
         if self._program_loads >= _SEEN_IN_LOADS and not (has_files_for_c or job.unpinned_files):
             raise Unpinnable(job, "another program")
+        is_hidden = self.of_collate.unexplained_loads >= _SEEN_IN_LOADS and not self._asks_others
+        if is_hidden and job.collate and not (has_files_for_c or job.unpinned_files):
+            raise Unpinnable(job, "files that cannot be found, as a library in C opens them")
 
     def any_beside(self, pinned: Collection[str]) -> bool:
         """Whether the loads were seen to read anything but these files. A resume then loads more of the past again."""

@@ -140,6 +140,8 @@ class DataCheck:
         self._unpinned = UnpinnedReads(loaded.own_connections)
         self._reader = reader = BatchReader(job, timeout, self._trial_loading)
         self.model = reader.model
+        usual = self.model.on_example
+        self.model.on_example = lambda _, __, ___, example, ____: self._unpinned.of_collate.note_example(example)
         if part := _first_difference(samples.first_batch, reader.first_batch()):
             raise DataNotReproducible(f"The first batch had another {part}. {_DROP_IT}.")
         if not is_brief:
@@ -156,6 +158,7 @@ class DataCheck:
         self._is_pinned_without_loads = not (self._reads_unpinned or opens_files)
         """Whether the examples come only from memory, and from files that are known once the job is loaded."""
         reader.load_within(self._watch.loading)
+        self.model.on_example = usual
         self._plan = replace(self._plan, examples=self._survey_examples(timeout))
         others = imported_code(), memory.settings, stamps_of_reads(job, loaded.read, reads)
         self._numbers, self._loader = memory.numbers, memory.numbers + digest(repr(others).encode())
