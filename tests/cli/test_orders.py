@@ -173,6 +173,7 @@ def test_a_host_that_was_frozen_during_a_stop_neither_trains_nor_saves(tmp_path:
         frozen.signal_all(signal.SIGSTOP)
         stopped = _step(unbroken("stop", trial.directory, env=TOKEN))
         assert _latest(coordinating.wait(STOPPED)) == stopped
+        assert read_written_status(open_store(str(trial.directory))).state == "stopped"
         frozen.signal_all(signal.SIGCONT)
         assert _latest(frozen.wait(STOPPED)) <= stopped
     status = read_written_status(store := open_store(str(trial.directory)))

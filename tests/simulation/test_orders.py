@@ -24,12 +24,15 @@ _STEPS = 200
 _KINDS = "kill_worker", "kill_stage", "kill_host", "kill_coordinator", "stop_host", "freeze_host", "partition"
 
 
-def _script(seed: int, hosts: tuple[int, ...] = (0, 2, 2), step: int = 5, stages: int = 2) -> OperatedScript:
+def _script(
+    seed: int, hosts: tuple[int, ...] = (0, 2, 2), step: int = 5, stages: int = 2, steps: int = _STEPS
+) -> OperatedScript:
     rarely = Cadence(seconds=1e6)
     script = OperatedScript(
-        scenario(hosts, Shape(4, False, 4), LayoutConfig(stages, stages), cadence=rarely, steps=_STEPS), seed
+        scenario(hosts, Shape(4, False, 4), LayoutConfig(stages, stages), cadence=rarely, steps=steps), seed
     )
-    script.until_event(events.Stepped, step=step)
+    if step:
+        script.until_event(events.Stepped, step=step)
     return script
 
 
@@ -192,11 +195,12 @@ def test_an_order_that_exits_0_loses_no_step(kind: str, trouble: Callable[[Opera
 
 
 @jitters
-def test_an_order_to_save_makes_one_checkpoint(seed: int) -> None:
-    script = _script(seed)
-    step = _ended(script, script.order(_save)).result
-    script.wait(2 * DEADLINE)
-    assert _saved(script) == [step] and 5 <= step <= 9
+@pytest.mark.parametrize("step", [0, 5])
+def test_an_order_to_save_makes_one_checkpoint(seed: int, step: int) -> None:
+    script = _script(seed, step=step, steps=30)
+    saved = _ended(script, script.order(_save)).result
+    script.finish()
+    assert _saved(script) == [saved, 30] and step <= saved <= step + 4
 
 
 @jitters
