@@ -64,6 +64,19 @@ A module that asks for the step, or branches by chance, is also tried at steps 2
 The cost does not depend on a block's width. In one process on a busy machine, a middle layer's pass took 3 ms longer in a model of 12 blocks, and 6 ms longer with 32. Jobs with `layers` or `CausalLM` pay nothing.
 About half of it is the comparison, which covers the whole model four times in a pass. Left to try: around a call, compare only what that module leads to.
 
+## The fuzzer
+
+`python -m tests.job_fuzzer --modules` trains each module with `reference`, every tenth also on three stages, and compares both with the untouched module in a plain loop. A quarter have a trap, and may be refused.
+On a busy machine there was time for 800 modules (seeds 500 to 1299, at `e76efb5a`), not the 2,000 of `make fuzz`. None was silently wrong. Of the 605 without a trap, 600 trained.
+
+| refused although sound | modules | now |
+|---|---|---|
+| A late view of a tensor that goes on anyway (seed 872, and probably 1058) | 2 | Still refused. |
+| The description of a layer read a stand-in that a pass had left in a shared object (1136 and 1225) | 2 | Fixed. |
+| Losses that only evaluations leave in a container, which `forward` reads by another path (1060). Only the comparison saw that. | 1 | Fixed. |
+
+About 500 earlier modules, on earlier commits, found the first mistakes below.
+
 ## Stored runs
 
 A stored run's fingerprint has only step 1. So `older_cuts.py` stops it, and names the fork, at the first pass that does something which the old layers lost.

@@ -13,23 +13,23 @@ import torch
 from torch import nn
 
 from tests.cutting.test_styles import cut, plain_loop
-from tests.jobs import ordinary
+from tests.jobs import modules, ordinary
 from tests.support import inprocess
 from tests.support.harness import ROOT
 from unbroken.job import Job, load_job
 
 
-def assert_follows_its_plain_loop(job: Job) -> None:
+def assert_follows_its_plain_loop(job: Job, layers: int = 3) -> None:
     expected = plain_loop(job, job.model().train())
     layered = cut(job)
-    assert len(layered.layers) >= 3
+    assert len(layered.layers) >= layers
     curve, _ = inprocess.train(layered)
     torch.testing.assert_close([point[:2] for point in curve], expected, rtol=1e-5, atol=1e-5)
 
 
 @pytest.mark.parametrize("name", ordinary.NAMES)
 def test_a_module_follows_its_own_plain_loop(name: str) -> None:
-    assert_follows_its_plain_loop(ordinary.job(name))
+    assert_follows_its_plain_loop(ordinary.job(name), layers=modules.DEPTH + 1)
 
 
 @pytest.mark.parametrize("page", ["README.md", "docs/your-model.md"])

@@ -44,7 +44,7 @@ def test_the_full_run_of_modules_has_every_feature_and_trap() -> None:
     assert whole_modules.generate(7) == modules[7]
 
 
-@pytest.mark.parametrize("seeds", [(10, 12, 157, 387), (182, 216, 309, 486)])
+@pytest.mark.parametrize("seeds", [(10, 12, 387, 1060), (182, 309, 486, 1225)])
 def test_modules_that_found_bugs_train_as_their_plain_loops_do_or_are_refused_for_a_trap(seeds: Iterable[int]) -> None:
     assert_passes(seeds, "--modules")
 

@@ -12,6 +12,7 @@ from torch import Tensor, nn
 from unbroken.cutting.effects import Effects, key_of_place
 from unbroken.cutting.objects import (
     Path,
+    follow,
     is_fraction,
     name_of,
     path_of,
@@ -33,8 +34,10 @@ class _Found:
 
     role: Role = Role.CACHE
     """If nothing reads it."""
-    attribute: tuple[int, str] | None = None
-    """If it is a module's: the `id` of that, and the name."""
+    attributes: set[tuple[int, str]] = field(default_factory=set)
+    """Those of modules that hold it: the `id` of each module, and the name."""
+    aliases: set[Path] = field(default_factory=set)
+    """The other attributes that hold the same container."""
     values: set[str] = field(default_factory=set)
     """The names of the values that calls have put there."""
     own_values: set[str] = field(default_factory=set)
@@ -106,7 +109,11 @@ class TrialState:
             if role is Role.CACHE or change.is_global:
                 continue
             if module := _module_of(change):
-                found.attribute = id(module), change.place[-1]
+                found.attributes.add((id(module), change.place[-1]))
+            for alias in change.node.referrers if change.name is None and not change.is_in_place else ():
+                if isinstance(owner := follow(self._state.model, alias[:-1], lambda one: one), nn.Module):
+                    found.attributes.add((id(owner), alias[-1]))
+                    found.aliases.add(alias)
             if tensors:
                 effects.carry(
                     change,
@@ -153,12 +160,16 @@ class TrialState:
         roles = dict(outline.roles)
         for name, found in self._found.items():
             is_used = found.own_values & used or found.values & used_within_calls
-            role = Role.READ if is_used or found.attribute in self._reads else found.role
+            role = Role.READ if is_used or found.attributes & self._reads else found.role
             if role is Role.NUMBER and sum(name in map(name_of, own) for own in self._places.values()) > 1:
                 role = Role.HIDDEN  # Each block adds to it, as to a meter.
             roles[name] = max(role, roles.get(name, role), key=_BY_STRENGTH.index)
         places = dict(outline.places)
-        for unit, own in self._places.items():
+        for unit, changed_places in self._places.items():
+            hidden = (self._found[name] for name in map(name_of, changed_places) if roles[name] is Role.HIDDEN)
+            aliases = sorted(alias for found in hidden for alias in found.aliases)
+            roles = dict.fromkeys(map(name_of, aliases), Role.HIDDEN) | roles
+            own = *changed_places, *aliases
             places[unit] = tuple(one for one in dict.fromkeys((*places.get(unit, ()), *own)) if one[0] != GLOBALS)
         changed = {name_of(one.place) for one in self._journal.values() if not is_same(one.old, one.new)}
         reads = outline.reads.union(name for _, name in self._reads)

@@ -24,6 +24,8 @@ import numpy
 import torch
 from torch import Tensor, nn
 
+from unbroken.cutting.shell import stand_in
+from unbroken.cutting.values import Absent
 from unbroken.device.host import tensor_digest
 from unbroken.job import Job
 from unbroken.numerics.digests import digest
@@ -389,6 +391,8 @@ def _patches(kind: type) -> list[object]:
 def _rounded(constant: Any) -> str:
     """A table such as that of rotary positions, to three digits, since another processor may round it otherwise."""
     with suppress(RuntimeError, TypeError, ValueError):
+        if type(constant) is Absent:  # A pass has left another layer's value in one of the model's objects.
+            constant = stand_in(constant.shape, constant.dtype, constant.device)
         values = torch.as_tensor(constant).detach().flatten()
         values = values[:: len(values) // _MOST_OBJECTS | 1]
         values = torch.view_as_real(values).flatten() if values.is_complex() else values
