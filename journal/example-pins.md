@@ -15,6 +15,9 @@ An example's pin is its hash when it is loaded as in step 1 with one fixed seed.
 | `collate` reads the files. | Pin a lone example's batch. | It had hung a `collate` that searches for a partner. |
 | | **A path within an example pins that file.** | Chosen. |
 
+A checker that gets another example than the pinned one takes that for an edit, and blames nobody. Once every example had a pin, that hid a data set whose examples depend on what it loaded before: in the first epoch the wrong load is itself the pin.
+`test_a_job_that_becomes_inexact_is_stopped_within_100_steps` caught it. So on a worker's own host, only an earlier step's pin excuses a difference. Another host may have another copy of the data, and is excused as before.
+
 ## What the rule deleted
 
 The count of the bytes that the data set reads, with its allowances for buffers and rereads; the refusal of a data set that reads hidden files or runs a program; and `DataPlan.pins_examples`, with the three rules that set it.

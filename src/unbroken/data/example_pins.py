@@ -86,6 +86,10 @@ class ExamplePins:
     def for_samples(self) -> Pins:
         return {key: self._of_run.get(key, pin) for key, pin in self._unconfirmed.items()}
 
+    def first_loads(self) -> set[str]:
+        """The keys of `for_samples` that rest on this step's load alone."""
+        return self._unconfirmed.keys() - self._of_run.keys()
+
     def confirm(self, new: Mapping[str, Pin]) -> None:
         self._unconfirmed = {}
         examples = (key for key in new if is_of_an_example(key))

@@ -134,6 +134,10 @@ class DataWatch:
         files = {key: _UNKNOWN if self._changed_meanwhile else self._unconfirmed[key] for key in keys}
         return files | (self._examples.for_samples() if self._examples else {})
 
+    def first_loads(self) -> set[str]:
+        """The examples among those that the run has not pinned before."""
+        return self._examples.first_loads() if self._examples else set()
+
     def has_had(self, pins: Pins, since: float) -> bool:
         """Whether this host's copies have had these contents ever since that Unix time."""
         self._loading_since, self._changed_meanwhile = since, False
