@@ -12,6 +12,7 @@ An example's pin is its hash when it is loaded as in step 1 with one fixed seed.
 | | **Take the step's own load, unless it has drawn or asked for the step.** | Chosen. The generators are compared with a new seeding, unless the hash is the known pin. |
 | An example takes the seed itself, or has uninitialised padding. | **A start loads 16 examples under two seeds.** | If one differs without a draw, all are loaded twice. |
 | Objects within examples | **Hash a second copy.** | Hashing makes an image decode itself, which `collate` could notice. Paths do not count. If two processes differ, only the rest of the example is pinned. |
+| `collate` writes into examples that the data set keeps, or they share a tokenizer with a cache. | **Leave out what two loads share.** | The first version stopped such a job in its second epoch, as an independent tester found. Stored examples are pinned as memory. |
 | `collate` reads the files. | Pin a lone example's batch. | It had hung a `collate` that searches for a partner. |
 | | **A path within an example pins that file.** | Chosen. |
 

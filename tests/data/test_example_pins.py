@@ -193,6 +193,19 @@ def test_an_object_may_hold_what_collate_drops(store: Store, note: Callable[[], 
     assert not worker.watch.plan.examples.has_steady_objects and not changes(worker, 1, 2, 3, 4)
 
 
+def test_collate_may_write_into_stored_examples(store: Store) -> None:
+    def collate(rows: list[dict[str, Any]]) -> object:
+        for row in rows:
+            row["labels"] = row["y"]
+        return default_collate([pair(row["labels"]) for row in rows])
+
+    job = replace(job_of(pair, collate), dataset=[{"y": index} for index in range(64)], steps=32)
+    worker = training(store, job)
+    for row in job.dataset:  # A worker loads the job anew.
+        row.pop("labels", None)
+    assert not changes(worker, *range(1, 33))
+
+
 def test_an_example_is_loaded_twice_only_if_it_has_drawn(store: Store) -> None:
     def load(index: int) -> object:
         os.write(log, b"%d" % index)

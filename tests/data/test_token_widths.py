@@ -74,6 +74,13 @@ def test_the_offsets_of_documents_are_no_shard(tmp_path: Path, lengths: list[int
         TokenShards(tmp_path / "*.bin", 8, dtype)
 
 
+@pytest.mark.xfail(strict=True, raises=Refused, reason="journal/bugs/sound-shards-look-misread.md")
+def test_lines_of_one_form_are_tokens(tmp_path: Path) -> None:
+    terms = numpy.random.default_rng(0).integers(100, 500, (2000, 2))
+    (path := tmp_path / "a.bin").write_text("".join(f"{left}+{right}={left + right}\n" for left, right in terms))
+    assert len(TokenShards(path, 12, "uint8"))
+
+
 def test_a_tfrecord_is_no_shard() -> None:
     empty_record = bytes(8) + bytes.fromhex("29039807d8ea82a2")
     with pytest.raises(Refused, match="TFRecord"):

@@ -50,7 +50,7 @@ class ExamplePins:
 
     def note(self, order: DataOrder, position: int, index: int, example: object, asks_for_step: bool) -> None:
         """For `Model.on_example`."""
-        key = _key_of(self._model, order, index)
+        key = "" if self._kind.is_stored else _key_of(self._model, order, index)
         if not (key or self._model.job.collate):
             return
         hashed = ExampleHash(example)
@@ -115,13 +115,17 @@ def survey_examples(
     """Loads a few examples twice. `elsewhere` calls a function in another process, if there may be several."""
     order, end = model.order.unforked(), now() + _SURVEY_SECONDS
     varies_unseen, objects = False, dict[int, int]()
+    is_stored = shares_objects = False
     for index in dict.fromkeys(keyed(number) % len(model.job.dataset) for number in range(_SURVEYED)):
         with suppress(JobFailed, Refused):  # The step that uses the example reports that.
             with new_memory.filled_with(0x55):
                 first = ExampleHash(example := _load(model, order, index, _PIN_SEED))
             if not _has_drawn(model, _PIN_SEED):
                 with new_memory.filled_with(0xAA):
-                    varies_unseen |= ExampleHash(_load(model, order, index, "another")).contents != first.contents
+                    again = _load(model, order, index, "another")
+                varies_unseen |= ExampleHash(again).contents != first.contents
+                is_stored |= model.job.collate is not None and _share_a_container(example, again)
+                shares_objects |= first.has_objects and _share_an_object(example, again)
             if first.has_objects:
                 objects[index] = hash_of_objects(example)
         if now() > end:
@@ -133,7 +137,30 @@ def survey_examples(
         return []
 
     is_steady = not objects or (all(objects.values()) and list(elsewhere(hash_objects_again)) == [*objects.values()])
-    return ExampleKind(varies_unseen, is_steady)
+    return ExampleKind(varies_unseen, is_steady and not shares_objects, is_stored)
+
+
+def _share_a_container(one: object, other: object) -> bool:
+    """Whether two loads of an example gave the very same dictionary or list, alone or in a tuple."""
+    if isinstance(one, tuple) and isinstance(other, tuple):
+        return any(map(_share_a_container, one, other))
+    return one is other and isinstance(one, Mapping | list)
+
+
+def _share_an_object(one: Any, other: Any, depth: int = 3) -> bool:
+    """Likewise for an object, such as a tokenizer, whose cache may grow."""
+    if one is other:
+        return hasattr(one, "__dict__") and not isinstance(one, torch.Tensor)
+    pairs = zip(_parts_of(one), _parts_of(other), strict=False) if depth else ()
+    return any(_share_an_object(left, right, depth - 1) for left, right in pairs)
+
+
+def _parts_of(value: Any) -> Iterable[object]:
+    if isinstance(value, Mapping):
+        return value.values()
+    if isinstance(value, tuple | list):
+        return value
+    return list(getattr(value, "__dict__", {}).values())
 
 
 def _key_of(model: Model, order: DataOrder, index: int) -> str:

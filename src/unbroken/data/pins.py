@@ -36,6 +36,8 @@ class ExampleKind(msgspec.Struct, frozen=True):
     """Whether an example may differ from load to load without a draw: it takes the seed itself, or has padding."""
     has_steady_objects: bool = True
     """False if the objects within examples hold what `collate` must drop, such as a time or the whole data set."""
+    is_stored: bool = False
+    """Whether `collate` gets the data set's own containers, and so may change them. They are pinned as memory."""
 
 
 class DataPlan(msgspec.Struct, frozen=True):
