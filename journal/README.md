@@ -244,9 +244,9 @@ The [known issues](../README.md#known-issues) list each open bug. This is what t
 | [An order owes a step](what-an-order-owes.md), and [shown steps bind a resume](steps-that-were-shown.md) | More exits with 1. | A missing mount is refused only if etcd is on another machine and the folder is empty. Orders have not run with hundreds of hosts. |
 | [One table of the model's state](one-table.md) | A fork on other data needs `--sources new`, and some imports a flag. | `replay` compares only the weights of an earlier schedule's steps. The store is unsigned. A distributed checkpoint that crashed between two ranks passes, unless the optimizer's count shows it. |
 | [Optional work ends no worker](optional-work.md), and every worker copies its whole state | [Within the noise](earlier-state.md), which was over the allowed 3%. Wide groups were not timed. | Hosts and coordinators still die if they cannot start some threads. One of 33 freezes ended with a SIGKILL of unknown origin, and passed later. |
-| [Every example is pinned](example-pins.md), [layers act on nothing outside](outside.md), and [a check that could not run refuses](unmade-checks.md) | Up to twice the first epoch's time for a tiny job that only loads, in its first form. | Two detectors stay, for `collate`. The pins' bytes in each decision were not measured with many workers. |
+| [Every example is pinned](example-pins.md), [layers act on nothing outside](outside.md), and [a check that could not run refuses](unmade-checks.md) | Up to twice the first epoch's time for a tiny job that only loads, in its first form. | Two detectors stay, for `collate`. A data set that keeps its dictionaries and has its own `collate` gets no pins of examples, even if it fills them from files later. The pins' bytes in each decision were not measured with many workers. |
 
-- **Independent testers found 26 bugs in 0.4.0, and 13 more in the first fixes,** of which 11 were new with those and 3 trained another model in silence. So each rule needs another tester. **Nobody has tried the pins, the rule on outside state, the checks of shards, or any fix of those 13.**
+- **Independent testers found 26 bugs in 0.4.0, and 16 more in the first fixes,** of which 14 were new with those and 3 trained another model in silence. So each rule needs another tester. Two of the 14 are open, both refusals of sound jobs. **The pins, the rule on outside state and the checks of shards had one tester for 20 minutes, and nobody has tried any fix of those 16.**
 - **src/ has grown from 85,000 to 92,000 lines.** The rules deleted 2,900.
 - **One reproducer still exits 1, and we think that it is wrong.** It compares Gemma 4's added tokens within 3e-4, but transformers' own noise moves that loss by 5e-3. `test_added_tokens_train_as_in_transformers` takes its place, and needs an independent reader.
 - **Two tests can still fail on a starved machine.** `test_no_survivor_runs_a_pass_twice` did at a load of 150 on 32 cores, where a new layout was rightly preferred to a repair. The tests of balancing, offloading and evictions keep the real clock. [A reader names three more](changed-tests.md#the-fixes-after-040).

@@ -51,6 +51,7 @@ OPEN_WITHOUT_A_TEST = {
     "import-of-a-crashed-save.md",
     "store-is-unsigned.md",
     "killed-uploads-leave-parts-on-s3.md",
+    "layers-that-only-log-are-refused.md",
     "plan-is-too-hopeful-on-separate-hosts.md",
     "spot-checks-take-memory-beyond-the-plan.md",
     "unexplained-evictions-under-load.md",
