@@ -18,6 +18,7 @@ An example's pin is its hash when it is loaded as in step 1 with one fixed seed.
 
 A checker that gets another example than the pinned one takes that for an edit, and blames nobody. Once every example had a pin, that hid a data set whose examples depend on what it loaded before: in the first epoch the wrong load is itself the pin.
 `test_a_job_that_becomes_inexact_is_stopped_within_100_steps` caught it. So on a worker's own host, only an earlier step's pin excuses a difference. Another host may have another copy of the data, and is excused as before.
+So is a job with `unpinned=["examples"]`, whose server may change an example at any time. In its first epoch, such a data set's dependence on its past can still go unnoticed.
 
 ## What the rule deleted
 

@@ -135,8 +135,8 @@ class DataWatch:
         return files | (self._examples.for_samples() if self._examples else {})
 
     def first_loads(self) -> set[str]:
-        """The examples among those that the run has not pinned before."""
-        return self._examples.first_loads() if self._examples else set()
+        """The examples among those that the run has not pinned before, unless they may change with no file's edit."""
+        return self._examples.first_loads() if self._examples and EXAMPLES not in self._job.unpinned else set()
 
     def has_had(self, pins: Pins, since: float) -> bool:
         """Whether this host's copies have had these contents ever since that Unix time."""
