@@ -29,7 +29,7 @@ class UnrecordedSteps:
 
     def between(self, after: int, last: int) -> tuple[Stepped, ...]:
         steps = range(max(after, self.recorded) + 1, min(last, self.last) + 1)
-        if len(steps) > len(self._events):  # A resume begins with a high step, and has recorded none.
+        if steps[len(self._events) :]:  # A resume begins with a high step, and has recorded none.
             return tuple(self._events[step] for step in sorted(self._events) if step in steps)
         return tuple(self._events[step] for step in steps if step in self._events)
 
@@ -55,6 +55,6 @@ class UnrecordedSteps:
 
     def forget_up_to(self, recorded: int) -> None:
         steps = range(self.recorded + 1, recorded + 1)
-        for step in steps if len(steps) < len(self._events) else [step for step in self._events if step in steps]:
+        for step in [step for step in self._events if step in steps] if steps[len(self._events) :] else steps:
             self._events.pop(step, None)
         self.recorded = max(self.recorded, recorded)
