@@ -246,14 +246,15 @@ The [known issues](../README.md#known-issues) list each open bug. This is what t
 | [Optional work ends no worker](optional-work.md), and every worker copies its whole state | [Within the noise](earlier-state.md), which was over the allowed 3%. Wide groups were not timed. | Hosts and coordinators still die if they cannot start some threads. One of 33 freezes ended with a SIGKILL of unknown origin, and passed later. |
 | [Every example is pinned](example-pins.md), [layers act on nothing outside](outside.md), and [a check that could not run refuses](unmade-checks.md) | Up to twice the first epoch's time for a tiny job that only loads, in its first form. | Two detectors stay, for `collate`. A data set that keeps its dictionaries and has its own `collate` gets no pins of examples, even if it fills them from files later. The pins' bytes in each decision were not measured with many workers. |
 
-- **Independent testers found 26 bugs in 0.4.0, and 16 more in the first fixes,** of which 14 were new with those and 3 trained another model in silence. So each rule needs another tester. Two of the 14 are open, both refusals of sound jobs. **The pins, the rule on outside state and the checks of shards had one tester for 20 minutes, and nobody has tried any fix of those 16.**
+- **Independent testers found 26 bugs in 0.4.0, and 17 more in the first fixes,** of which 14 were new with those and 3 trained another model in silence. So each rule needs another tester. Two of the 14 are open, both refusals of sound jobs. **The pins, the rule on outside state and the checks of shards had one tester for 20 minutes, and nobody has tried any fix of those 17.**
 - **src/ has grown from 85,000 to 92,000 lines.** The rules deleted 2,900.
 - **One reproducer still exits 1, and we think that it is wrong.** It compares Gemma 4's added tokens within 3e-4, but transformers' own noise moves that loss by 5e-3. `test_added_tokens_train_as_in_transformers` takes its place, and needs an independent reader.
 - **Two tests can still fail on a starved machine.** `test_no_survivor_runs_a_pass_twice` did at a load of 150 on 32 cores, where a new layout was rightly preferred to a repair. The tests of balancing, offloading and evictions keep the real clock. [A reader names three more](changed-tests.md#the-fixes-after-040).
 - **Three audits of the orders alone gave one finding that is unexplained.** With seed 7503, on S3, the run went on from step 290, which no worker held, with no `restored` event (P5). By reading, a cut-off coordinator undid a step from its own copy, which the checker does not model. Nobody has verified that, so run the seed again.
   Seed 7502 held every promise. In 7501 `stop` exited 1 without need, which is fixed in the simulation, but the seed has not run again.
 - **Not run on this code:** the older reproducers, `make simulate` as a whole, the storms, the whole audit, real hosts, and the timing of local-12 and llama-12 with all fixes. Three requests for a GPU got none.
-- **Leads, from reading:** a host that died first in an outage of the store trusts its stale note of shown steps. An emergency commit does not look for gaps in the history. Clock skew can make a resume after `stop` exit 143.
+- **Leads, from reading:** held-out examples seem to get no pins. Moved data was once refused, with 0.4.0 too, since its examples carried absolute paths.
+  A host that died first in an outage of the store trusts its stale note of shown steps. An emergency commit does not look for gaps in the history. Clock skew can make a resume after `stop` exit 143.
   With sites, the whole model at times sat on one worker beside four spares. `_relies_on_one_rack` ignores the unnamed rack. `deploy/slurm.sh` restarts no task if `srun` itself exits 1. An unsaved table of 512 MiB costs 75 ms a step.
 
 ### Speed, and older questions

@@ -53,6 +53,7 @@ OPEN_WITHOUT_A_TEST = {
     "killed-uploads-leave-parts-on-s3.md",
     "layers-that-only-log-are-refused.md",
     "plan-is-too-hopeful-on-separate-hosts.md",
+    "served-examples-depend-on-the-past.md",
     "spot-checks-take-memory-beyond-the-plan.md",
     "unexplained-evictions-under-load.md",
 }

@@ -173,6 +173,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [An import takes a folder whose save crashed between two ranks](import-of-a-crashed-save.md) | **open** |
 | [Without working checkers, a faulty machine's NaN can skip a sound step](skip-without-working-checkers.md) | **open** |
 | [A layer can act on whether a file exists, or on a global that every layer may set](layer-acts-on-a-flag.md) | open |
+| [A data set that depends on its past can pass the spot checks if its examples come from a server](served-examples-depend-on-the-past.md) | **open** |
 | [A check of the preflight that raised counted as passed](failed-check-counts-as-passed.md) | fixed |
 | [`TokenShards` trained on ids of another width or byte order, and on a list of offsets](token-shards-misread-ids.md) | fixed |
 | [A layer acted on the clock, on an edited text or on another layer's global, and the run exited 0](layer-acts-on-something-outside.md) | fixed |
