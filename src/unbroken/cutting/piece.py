@@ -7,7 +7,7 @@ from contextlib import contextmanager
 from functools import partial
 from operator import attrgetter
 from typing import Any
-from weakref import WeakKeyDictionary
+from weakref import WeakKeyDictionary, WeakMethod
 
 import torch
 from torch import Tensor, nn
@@ -105,6 +105,12 @@ _STATES = WeakKeyDictionary["Piece", State]()
 """Not in an attribute, where the checks would take it for something that the job's code changes."""
 
 
+def _call_weakly(method: WeakMethod[Callable[..., Any]], /, *args: Any, **kwargs: Any) -> Any:
+    alive = method()
+    assert alive is not None, "a layer outlives its passes"
+    return alive(*args, **kwargs)
+
+
 class Piece(nn.Module):
     compiled_call: CompiledCall | None = None
     """Set for `Job.compile`. Only the model's modules use it, since a replay cannot be one graph."""
@@ -175,13 +181,14 @@ class Piece(nn.Module):
             tensor = attrgetter(name)(self)
             if tensor is not self._anatomy.tensors[path] and isinstance(tensor, Tensor):
                 self._anatomy.replace(path, tensor)
+        make = partial(_call_weakly, WeakMethod(self._make))  # The state leads to the replay, and must not keep us.
         replay = partial(Replay, self._anatomy, self._units, self._weights, self._outline, self._index, state)
         if self._index == 0:
-            result = replay(self._make).begin(*model_arguments(self._anatomy.model, inputs))
+            result = replay(make).begin(*model_arguments(self._anatomy.model, inputs))
         elif ((passed := self._unpack(inputs)).log[0] != EVAL) == self.training:
-            result = replay(self._make).go_on(passed)
+            result = replay(make).go_on(passed)
         else:  # A check may try this layer in one mode on inputs from the other. Only its own calls can be in its mode.
-            in_own_mode: Make = self._in_mode(self.training, torch.is_grad_enabled())(self._make)
+            in_own_mode: Make = self._in_mode(self.training, torch.is_grad_enabled())(make)
             with self._in_mode(not self.training, not self.training):
                 to_hide, result = state.to_hide, replay(in_own_mode).go_on(passed)
             state.to_hide = to_hide  # No run has such a pass.
