@@ -4,7 +4,7 @@
 that a builder has given to parts of the model. The flags alone cannot tell the two apart, so the calls are noted.
 """
 
-import sys
+import inspect
 import traceback
 from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager
@@ -47,7 +47,10 @@ def noting_modes() -> Iterator[ModeCalls]:
         def call(module: nn.Module, *args: Any, **kwargs: Any) -> Any:
             nonlocal depth
             if depth == 0:
-                calls.note(module, sys._getframe(1))
+                frame = inspect.currentframe()
+                assert frame and frame.f_back
+                calls.note(module, frame.f_back)
+                del frame  # It would keep itself, and the model, alive.
             depth += 1
             try:
                 return method(module, *args, **kwargs)
