@@ -249,11 +249,12 @@ The [known issues](../README.md#known-issues) list each open bug. This is what t
 - **Independent testers found 26 bugs in 0.4.0, and 17 more in the first fixes,** of which 14 were new with those and 3 trained another model in silence. So each rule needs another tester. Two of the 14 are open, both refusals of sound jobs. **The pins, the rule on outside state and the checks of shards had one tester for 20 minutes, and nobody has tried any fix of those 17.**
 - **src/ has grown from 85,000 to 92,000 lines.** The rules deleted 2,900.
 - **One reproducer still exits 1, and we think that it is wrong.** It compares Gemma 4's added tokens within 3e-4, but transformers' own noise moves that loss by 5e-3. `test_added_tokens_train_as_in_transformers` takes its place, and needs an independent reader.
-- **One failure of a test is unexplained.** `test_a_variable_that_only_prints_or_sleeps_may_change` once had its resume refused for "other settings" of a layer, and has passed since. Its job holds the time and the id of its process, which `_names_a_start` recognises by guesses that 0.4.0 has too. A clock that steps back would defeat them.
+- **[A fault test failed once](bugs/woken-host-once-did-not-rejoin.md), and its cause is unknown.** It is unchanged, so it can fail again.
+- **Another failure is unexplained too.** `test_a_variable_that_only_prints_or_sleeps_may_change` once had its resume refused for "other settings" of a layer, and has passed since. Its job holds the time and the id of its process, which `_names_a_start` recognises by guesses that 0.4.0 has too. A clock that steps back would defeat them.
 - **Two tests can still fail on a starved machine.** `test_no_survivor_runs_a_pass_twice` did at a load of 150 on 32 cores, where a new layout was rightly preferred to a repair. The tests of balancing, offloading and evictions keep the real clock. [A reader names three more](changed-tests.md#the-fixes-after-040).
 - **Three audits of the orders alone gave one finding that is unexplained.** With seed 7503, on S3, the run went on from step 290, which no worker held, with no `restored` event (P5). By reading, a cut-off coordinator undid a step from its own copy, which the checker does not model. Nobody has verified that, so run the seed again.
   Seed 7502 held every promise. In 7501 `stop` exited 1 without need, which is fixed in the simulation, but the seed has not run again.
-- **Not run on this code:** the older reproducers, `make simulate` as a whole, the storms, the whole audit, real hosts, and the timing of local-12 and llama-12 with all fixes. Three requests for a GPU got none.
+- **Not run on this code:** the older reproducers, `make simulate` as a whole, the storms, the whole audit, real hosts, and the timing of local-12 and llama-12 with all fixes.
 - **Leads, from reading:** held-out examples seem to get no pins. Moved data was once refused, with 0.4.0 too, since its examples carried absolute paths.
   A host that died first in an outage of the store trusts its stale note of shown steps. An emergency commit does not look for gaps in the history. Clock skew can make a resume after `stop` exit 143.
   With sites, the whole model at times sat on one worker beside four spares. `_relies_on_one_rack` ignores the unnamed rack. `deploy/slurm.sh` restarts no task if `srun` itself exits 1. An unsaved table of 512 MiB costs 75 ms a step.
@@ -270,7 +271,7 @@ The targets of 0.4, each with its figure, its bottleneck and what to try next:
 | 1.4 times `bbf2f81a` on llama-12 and 1.2 on local-12, and twice torchft in a storm | 1.38 to 1.47, and **1.07 to 1.11**; local-30 and SmolLM2 gain nothing that we can show. Over torchft: 1.26 to 1.29, and 1.05 to 1.13. In local-12's storm **1.48 to 2.18**, once [our harness left its workers in](a-fair-storm.md); llama-12's has too few faults ([the results](../benchmarks/README.md#on-one-machine)). The guards cost 9 and 6%. | The calm step, since a fault costs little beyond its host. There it is the interpreter around the passes, in many small pieces, and the one micro-batch that spot checks repeat ([limits-on-one-machine.md](limits-on-one-machine.md)). | Run llama-12's storm again with 50 steps. Explain torchft's stalls of 30 s after its lighthouse restarts. Run local-30 for more rounds, since the last series gave 1.11 to 1.13. |
 | Step 1 within 1.2 times the peer's | Over torchft: 1.4 to 1.7 on local-12, 1.75 on llama-12 and 0.5 on local-30. Over torchrun: 1.24 to 1.36 on llama-12, 1.24 to 1.44 for a module, 0.7 to 0.9 on local-12, and about 2 on one core. Resumes on several cores take 1.0 to 1.3 times as long ([starting-side-by-side.md](starting-side-by-side.md)). | The last layer's probe and the plain loop, 3 to 5 s after the survey. Each build of a module's layer records the whole model. | Let workers build and compute before the run is registered. Record a module only once in a process. |
 | A shorter all-reduce, and short steps | With its slow members spared, the tail on 128 hosts fell from 490 to 340 ms. short-64 gets 33% on fast hosts and got 43% on slow ones, against a limit of 77% ([short-steps.md](short-steps.md)). It runs 1.05, 1.05 and **0.95** times as fast as at `bbf2f81a` ([the-calm-step.md](the-calm-step.md#against-bbf2f81a)). | Hosts whose speed changes within a step, and 15 to 20 ms of a core for each megabyte. Every design left is worth 2% or less in a model. | Find why some runs of short-64 choose five stages, which were slower than six. Race the spared share on cluster-64 and with large buckets. Hand over a late member's slice during the step. |
-| GPUs | `--device cuda` passes on the stand-in, with tensors lent from device to device, and has never run on a GPU: all requests for one failed ([cuda.md](cuda.md)). | Unknown without a GPU. | `make test-cuda` on a GPU. |
+| GPUs | `--device cuda` passes on the stand-in, with tensors lent from device to device, and 19 of the 20 tests of `test_cuda.py` pass on one H200 with PyTorch 2.11 ([cuda.md](cuda.md)). Three of those ran out of 170 s with eight tests at once, and passed in 86 to 115 s with three. | `counts[-1] = 1` in `GradientSum._count_rows` waits for the device, which fails `test_no_pass_waits_for_the_device[gpt]`. | Use `fill_` there. Measure the speed, and bring the manual's words on GPUs up to date. |
 | Real pools | Two sites kept 94% of the speed at 20 Mbit/s ([sites.md](sites.md)), but a later run on a busy machine kept only 84% at 100. Nine hosts keep 90% under churn, and 87 to 89% if their memory is full, but 79 to 80% beside runs that load the disk ([newcomers-and-churn.md](newcomers-and-churn.md#a-newcomers-first-step)). 33 of 1,280 planned joins are over 3% slower, for a third holder. Large mixed pools have only been planned. | The 5 s or more that a new host takes to start, while two do the work of three. A lost site costs a restore. | Let a newcomer join in mid-step, timed on a quiet machine. Price transfers between sites, and the whole copies of a pair. |
 | No restore for one lost host, and cheap faults with a large state | 100 kills and freezes in two stages of two machines gave 12 undone steps and no restore ([earlier-state.md](earlier-state.md)). With 2 GiB, a join stalls for 1.2 to 2.4 s and a restore takes 3.2 to 4.2 s, where a copy takes 0.4 ([cost-of-a-fault.md](cost-of-a-fault.md#buckets-that-stay-and-reading-into-place)). | Building layers that are then overwritten, and a learner's last update. A stop in a stalled update outlasts [only one lost machine](bugs/two-lost-shares-in-a-stalled-update.md) of a stage. A frozen partner in an update is awaited until its eviction. | Let `CausalLM` build without drawing. Keep a large pair's whole copies off the disk. Undo a tie too. |
 | The user's own module, and a live run | `Job(model=...)` takes 1.4 times as long for a step as a cut by hand if its blocks are small, and starts 10 s later for 16 blocks ([state-not-bytecode.md](state-not-bytecode.md#what-it-costs)). `save`, `stop`, `drain`, `evaluate` and several held-out sets work, on up to 12 hosts, and so do [distributed checkpoints](distributed-checkpoints.md). | The first host, and `plan`, run the whole module three times in one process. `CausalLM` has its own trial and its own answers for other layers. | Compare the layers side by side. Give `CausalLM` the log at the next revision of the arithmetic. |

@@ -595,6 +595,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | bug | status |
 |---|---|
 | [Four layers that only log or guard are refused](layers-that-only-log-are-refused.md) | **open** |
+| [A host that was frozen while a backup was put back once did not rejoin](woken-host-once-did-not-rejoin.md) | **open** |
 | [Sound shards with a fixed pattern are refused, and their stored run then needs a fork](sound-shards-look-misread.md) | **open** |
 | [One key on S3 can make a whole folder unreadable](listing-fails-for-one-key.md) | **open** |
 | [A host that stalls briefly now and then changes the layout for ever](hiccups-keep-changing-the-layout.md) | **open** |
