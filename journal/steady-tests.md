@@ -86,6 +86,7 @@ All were on one machine of 32 cores, while other work kept it busy, unless a row
 | 481213b5 | all, at a load of up to 150 | 11 of 8,681 failed, in 32 minutes. Ten were mended, and one was starved. |
 | 77f5fae7 | all, at a load of about 80 | 5 of 8,925 failed, in 25 minutes. Three were new bugs: a spot check that [excused an inexact data set](example-pins.md), a process that kept every cut layer that it had built, and an overflow. One was a private name. One is [unexplained](README.md#the-fixes-after-040). |
 | bda01376 | all, with nothing else running, and ended early | One [fault test failed, for an unknown cause](bugs/woken-host-once-did-not-rejoin.md). |
+| 1836fba4 | all, ended early | One of the two plain PyTorch ranks that write a checkpoint for `test_dcp.py` aborted, probably in Gloo's teardown. They now leave after a barrier. |
 
 So the process tests have passed three times running, but not yet beside 16 busy processes.
 

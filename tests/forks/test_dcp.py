@@ -123,7 +123,8 @@ def sharded(state):
 state = loop.state(flat=True)
 beside = {"train_state": {"step": 4}, "lr_scheduler": {"last_epoch": 4}, "dataloader": {f"dp_rank_{rank}": b"x"}}
 dcp.save(sharded(state["model"]) | {"optimizer": sharded(state["optimizer"])} | beside, checkpoint_id=folder)
-dist.destroy_process_group()
+dist.barrier()
+__import__("os")._exit(0)  # Gloo's teardown can abort a rank. Every file is whole by now.
 """
 
 
