@@ -138,7 +138,7 @@ class Stepped(_Event, frozen=True, tag="step"):
     held_out: int = 0  # Hash of the held-out set, which every evaluation must find again. 0 before the first.
     rates_from: Literal["", "table", "votes"] = ""  # Only a hash from the votes may be carried on. Older runs have "".
     state: str = ""  # Hash of all state, with the optimizers'. It can stand in for a replica: see coordinator/ties.py.
-    pins: Pins = {}  # Of the data files that this step was the first to use. The store has them in a log of their own.
+    packed_pins: bytes = b""  # Of the data that this step was the first to use. The store has a log of those.
     alone: tuple[LoneSteps, ...] = ()  # See coordinator/lone_steps.py.
     metrics: Metrics = {}  # Those of the job's loss, and `lr`.
     skipped: bool = False  # With `on_nonfinite="skip"`: there was no update, and `loss`, `grad_norm` and `count` are 0.

@@ -16,12 +16,16 @@ from unbroken.checkpoint.records import pins
 from unbroken.checkpoint.records.fingerprints import check_readable
 from unbroken.checkpoint.store import open_store
 from unbroken.comm import messages as m
+from unbroken.comm.unrecorded_steps import UnrecordedSteps
 from unbroken.coordinator.inputs import file_difference
+from unbroken.coordinator.relays import Relays
 from unbroken.coordinator.step_log import StepLog
-from unbroken.data.pins import WRITTEN, DataUsed
+from unbroken.coordinator.subscribers import Subscribers
+from unbroken.data.pins import WRITTEN, DataUsed, pack_pins, unpack_pins
 from unbroken.errors import Damaged, Refused
 from unbroken.events import Pin, Pins, Stepped
 from unbroken.numerics.data_order import DataOrder
+from unbroken.numerics.digests import keyed
 from unbroken.numerics.step_result import StepResult, StepStats
 from unbroken.observe.verify import verify
 
@@ -151,15 +155,15 @@ def test_a_worker_s_own_knowledge_counts_while_the_coordinator_has_not_read_the_
 def test_a_step_that_is_computed_again_keeps_its_unrecorded_pins() -> None:
     log, seq = StepLog(DataOrder(8, 2, 1, 0, False)), m.SequenceNumber(1, 1)
     for added in ({"x": Pin(1, 0)}, {}):
-        log.decide(m.Decision(seq, StepResult(1, 1.0, 1, 1.0, 1.0, (0, 1)), 1.0, pins=added))
+        log.decide(m.Decision(seq, StepResult(1, 1.0, 1, 1.0, 1.0, (0, 1)), 1.0, packed_pins=pack_pins(added)))
         log.publish(m.StateHashes(1, {}), 0.0)
-        assert [event.pins for event in log.unrecorded().steps] == [log.pins] == [{"x": Pin(1, 0)}]
+        assert [unpack_pins(event.packed_pins) for event in log.unrecorded().steps] == [log.pins] == [{"x": Pin(1, 0)}]
 
 
 def test_steps_that_turn_out_to_contradict_the_store_s_pins_are_never_written(tmp_path: Path) -> None:
     pins.create_baseline(store := open_store(str(tmp_path)), 0, pins.Baseline(files={"x": Pin(1, 0)}))
     log = pins.PinLog(store, 1, pytest.fail)
-    assert log.take_pins(replace(stepped(1), pins={"x": Pin(2, 0)})) == stepped(1)
+    assert log.take_pins(replace(stepped(1), packed_pins=pack_pins({"x": Pin(2, 0)}))) == stepped(1)
     for _ in range(2):
         with pytest.raises(Refused, match="neither recorded nor saved"):
             log.flush()
@@ -168,10 +172,25 @@ def test_steps_that_turn_out_to_contradict_the_store_s_pins_are_never_written(tm
 def test_a_changed_digit_in_a_log_of_pins_is_damage_and_no_edit_of_the_data(tmp_path: Path) -> None:
     pins.create_baseline(store := open_store(str(tmp_path)), 0, pins.Baseline())
     log = pins.PinLog(store, 1, lambda _: None)
-    log.take_pins(Stepped(0.0, 1, 1.0, 1.0, 1, "", 0.0, pins=(added := {"a.bin": Pin(123456789, 5)})))
+    log.take_pins(Stepped(0.0, 1, 1.0, 1.0, 1, "", 0.0, packed_pins=pack_pins(added := {"a.bin": Pin(123456789, 5)})))
     log.flush()
     assert pins.read_pins(store, *pins.read_baseline(store)) == added
     (file,) = tmp_path.glob("pins/0/*.jsonl")
     file.write_text(file.read_text().replace("123456789", "123456788"))
     with pytest.raises(Damaged, match=file.name):
         check_readable(store)
+
+
+def test_the_pins_of_a_large_batch_do_not_swell_what_every_host_gets_or_sends() -> None:
+    """The store has been away for 40 steps of 2,048 new examples."""
+    steps, batches = UnrecordedSteps(), list[m.EventBatch]()
+    for step in range(1, 41):
+        added = {f"example {keyed(step, row) % 10**6}": Pin(keyed(row, step), 0) for row in range(2048)}
+        steps.add([event := replace(stepped(step), packed_pins=pack_pins(added))])
+    assert unpack_pins(event.packed_pins) == added and len(event.packed_pins) < 15 * 2048
+    assert [event.step for event in steps.recent()] == [39, 40] and len(steps.piece_up_to(38)) == 38
+    hosts = Subscribers(1, 5.0, lambda _, batch: batches.append(batch), Relays("", m.RouteTable(), 32, 5.0))
+    hosts.hear(b"route", m.HostHeartbeat("host", 1, m.SequenceNumber(0, 0)), 0.0, ())
+    hosts.publish(event)
+    hosts.flush(0.0)
+    assert batches[-1].events == (replace(stepped(40), examples=None),)

@@ -17,7 +17,7 @@ from typing import Literal, NamedTuple
 import msgspec
 
 from unbroken.data.pins import DataUsed
-from unbroken.events import Evaluated, Event, Evicted, Failed, LoneSteps, Pins, Stepped
+from unbroken.events import Evaluated, Event, Evicted, Failed, LoneSteps, Stepped
 from unbroken.numerics.digests import Digests, model_hash, whole_hash
 from unbroken.numerics.metrics import MetricSums
 from unbroken.numerics.step_result import Losses, StepResult, StepStats
@@ -148,8 +148,8 @@ class Decision(msgspec.Struct, frozen=True, omit_defaults=True):
     """The evaluation of the state that the step began from."""
     held_out: int = 0
     """For `Stepped.held_out`."""
-    pins: Pins = {}
-    """For `Stepped.pins`."""
+    packed_pins: bytes = b""
+    """For `Stepped.packed_pins`."""
     alone: tuple[LoneSteps, ...] = ()
     """For `Stepped.alone`."""
     tally: Tally = Tally()
@@ -163,7 +163,7 @@ class Decision(msgspec.Struct, frozen=True, omit_defaults=True):
         result = self.result
         figures = result.loss, result.grad_norm, result.count, model_hash(digests), self.seconds
         inputs = result.data, result.rates, self.held_out, result.rates_from, whole_hash(digests)
-        rest = self.pins, self.alone, result.metrics, result.skipped
+        rest = self.packed_pins, self.alone, result.metrics, result.skipped
         return Stepped(time, result.step, *figures, None, self.evaluated, *inputs, *rest)
 
 

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 from unbroken.comm.settings import Settings
 
-PROTOCOL = 11
+PROTOCOL = 12
 """Raise this when hosts of the previous version could no longer train with these."""
 
 

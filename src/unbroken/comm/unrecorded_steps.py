@@ -10,6 +10,8 @@ from unbroken.events import Stepped
 
 RECENT, PIECE = 32, 256
 """The most steps in a message that every worker gets or sends, and in one between the coordinator and one worker."""
+_RECENT_PIN_BYTES, _LEAST_RECENT = 64 << 10, 2
+"""The first kind has fewer steps if they have many pins, as in the first epoch of a large batch."""
 
 
 class UnrecordedSteps:
@@ -34,7 +36,10 @@ class UnrecordedSteps:
         return tuple(self._events[step] for step in steps if step in self._events)
 
     def recent(self) -> tuple[Stepped, ...]:
-        return self.between(self.last - RECENT, self.last)
+        steps = self.between(self.last - RECENT, self.last)
+        while len(steps) > _LEAST_RECENT and sum(len(event.packed_pins) for event in steps) > _RECENT_PIN_BYTES:
+            steps = steps[1:]
+        return steps
 
     def piece_up_to(self, step: int) -> tuple[Stepped, ...]:
         return self.between(step - PIECE, step)

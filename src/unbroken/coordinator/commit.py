@@ -304,7 +304,7 @@ class CommitProtocol:
             log_updates=log_updates,
             evaluated=evaluated,
             held_out=self.counter.held_out_hash(votes),
-            pins=inputs.added_pins(votes, self.log.pins),
+            packed_pins=inputs.added_pins(votes, self.log.pins),
             alone=alone,
             tally=self.counter.tally(votes),
             on_trial=self.balancer.on_trial,

@@ -18,6 +18,7 @@ from unbroken.data.pins import (
     is_of_an_example,
     is_written,
     new_pins,
+    pack_pins,
 )
 from unbroken.events import Pins
 from unbroken.numerics.data_order import DataOrder
@@ -136,9 +137,9 @@ def file_difference(step: int, votes: Mapping[str, Vote], pinned: Pins) -> Diffe
     return Difference(("file", key), f"{message} Give every host the same copy of the data set.", values)
 
 
-def added_pins(votes: Mapping[str, Vote], pinned: Pins) -> Pins:
-    """For `Decision.pins`."""
-    return new_pins(pinned, [vote.data.pins for vote in votes.values()])
+def added_pins(votes: Mapping[str, Vote], pinned: Pins) -> bytes:
+    """For `Decision.packed_pins`."""
+    return pack_pins(new_pins(pinned, [vote.data.pins for vote in votes.values()]))
 
 
 def input_difference(step: int, votes: Mapping[str, Vote], order: DataOrder) -> Difference | None:

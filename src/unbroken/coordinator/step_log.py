@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from unbroken.checkpoint.records.results import RecordedResults
 from unbroken.comm.messages import Decision, Inventory, KeepEvery, RecentHistory, SequenceNumber, StateHashes
 from unbroken.comm.unrecorded_steps import PIECE, UnrecordedSteps
-from unbroken.data.pins import add_pins
+from unbroken.data.pins import add_pins, pack_pins, unpack_pins
 from unbroken.errors import Refused
 from unbroken.events import LoneSteps, Pins, Stepped
 from unbroken.numerics.data_order import DataOrder
@@ -166,8 +166,10 @@ class StepLog:
         events = {event.step: event for event in self._unrecorded.between(self._agreed, state.step)}
         if decision := self._unagreed.pop(state.step, None):
             # A step that is computed again adds no pins, and its first report may never reach the store.
-            pins = first.pins | decision.pins if (first := self._unrecorded.get(state.step)) else decision.pins
-            events[state.step] = replace(decision.event(state.digests, time), pins=pins, held_up=self.held_up)
+            pins = decision.packed_pins
+            if first := self._unrecorded.get(state.step):
+                pins = pack_pins(unpack_pins(first.packed_pins) | unpack_pins(pins))
+            events[state.step] = replace(decision.event(state.digests, time), packed_pins=pins, held_up=self.held_up)
             self.held_up = False
         due = [events[step] for step in sorted(events)]
         self._unrecorded.add(due)
@@ -179,8 +181,9 @@ class StepLog:
 
     def _take_as_agreed(self, events: Sequence[Stepped]) -> None:
         for event in events:
-            add_pins(self.pins, event.pins)
-            add_pins(self._added_pins, event.pins)
+            pins = unpack_pins(event.packed_pins)
+            add_pins(self.pins, pins)
+            add_pins(self._added_pins, pins)
         self._bind(events)
         if events:
             self.last, self._agreed = events[-1], max(self._agreed, events[-1].step)

@@ -74,7 +74,7 @@ class Subscribers:
             self._send(self._hosts[host].route, batches[why])
 
     def publish(self, event: Event) -> None:
-        self._unsent.append(replace(event, examples=None) if isinstance(event, Stepped) else event)
+        self._unsent.append(replace(event, examples=None, packed_pins=b"") if isinstance(event, Stepped) else event)
 
     def flush(
         self,

@@ -1,5 +1,6 @@
 """A pin is the hash of a data file, of one block of it, or of an example. The first step that uses that sets it."""
 
+import zlib
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 
@@ -137,6 +138,21 @@ def new_pins(pinned: Mapping[str, Pin], by_worker: Iterable[Pins]) -> Pins:
         if key not in pinned or pin == WRITTEN or (len(pins) == 1 and pin.stamp not in (0, pinned[key].stamp)):
             news[key] = pin
     return news
+
+
+def pack_pins(pins: Pins) -> bytes:
+    """Every worker gets a step's new pins, and gives them to the next coordinator, who needs only one of those copies.
+
+    As bytes they cost nothing to pass on or to drop. The keys come first, since they compress best together.
+    """
+    return zlib.compress(msgspec.msgpack.encode((list(pins), list(pins.values()))), level=1) if pins else b""
+
+
+def unpack_pins(packed: bytes) -> Pins:
+    if not packed:
+        return {}
+    keys, pins = msgspec.msgpack.decode(zlib.decompress(packed), type=tuple[list[str], list[Pin]])
+    return dict(zip(keys, pins, strict=True))
 
 
 def describe_change(key: str) -> str:

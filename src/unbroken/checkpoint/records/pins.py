@@ -15,7 +15,7 @@ from unbroken.checkpoint.catalog import LARGEST_RECORD
 from unbroken.checkpoint.records import checked_json
 from unbroken.checkpoint.records.logs import Log, read_checked_lines
 from unbroken.checkpoint.store import Store
-from unbroken.data.pins import add_pins, changed_keys, describe_change
+from unbroken.data.pins import add_pins, changed_keys, describe_change, unpack_pins
 from unbroken.errors import Refused
 from unbroken.events import Event, LaidOut, Pins, Stepped
 from unbroken.numerics.future import Future, Part
@@ -126,10 +126,10 @@ class PinLog:
     def take_pins(self, event: Event) -> Event:
         """Returns the event as the history has it."""
         self._may_have_newer |= isinstance(event, LaidOut)  # A host that only coordinates may have started first.
-        if not (isinstance(event, Stepped) and event.pins):
+        if not (isinstance(event, Stepped) and event.packed_pins):
             return event
-        add_pins(self._pending, event.pins)
-        return replace(event, pins={})
+        add_pins(self._pending, unpack_pins(event.packed_pins))
+        return replace(event, packed_pins=b"")
 
     def open(self) -> Log:
         """Reads all that `flush` needs, and writes nothing."""
