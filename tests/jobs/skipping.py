@@ -1,5 +1,7 @@
 """A job whose loss is not finite in steps 5 and 16, and whose first layer's gradient is not in step 9."""
 
+from pathlib import Path
+
 import torch
 from torch import Tensor, nn
 
@@ -16,7 +18,9 @@ def loss(output: Tensor, target: Tensor) -> tuple[Tensor, int]:
     return (output - target).square().sum(), len(target)
 
 
-def job(on_nonfinite: str = "skip") -> Job:
+def job(on_nonfinite: str = "skip", has_checkers: bool = True) -> Job:
+    if not has_checkers and Path("/proc/self/comm").read_text() == "ub-checker\n":
+        raise RuntimeError("The job does not load in a checker.")
     rows = torch.randn(80, 2, 4, generator=torch.Generator().manual_seed(0))
     rows[[17, 62], 0, 0] = torch.nan
     return Job(

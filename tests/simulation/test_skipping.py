@@ -11,10 +11,11 @@ from tests.simulation import instrumented
 from tests.simulation.arithmetic import Shape, Step
 from tests.simulation.script import Script
 from tests.simulation.test_going_back import state, training
-from tests.simulation.world import Violation
 from unbroken import events
 from unbroken.comm import messages as m
+from unbroken.coordinator.recovery import Recovery
 from unbroken.numerics.step_result import NonFinite, StepStats
+from unbroken.worker import train_step
 from unbroken.worker.replica import Replica
 
 STEP, MICRO_BATCH, LAYERS = 8, 2, 4
@@ -190,21 +191,74 @@ def test_a_bit_that_flips_while_a_pass_is_being_confirmed_costs_one_eviction(mon
     assert [eviction.worker] == flipped and "corrupt" in eviction.reason
 
 
-def test_a_run_whose_checkers_cannot_work_still_gets_past_the_step(monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.fixture
+def no_checkers(monkeypatch: pytest.MonkeyPatch) -> None:
     """As when the job no longer loads in a new process. Such a run trains on without its other spot checks too."""
     monkeypatch.setattr(instrumented._SpotChecks, "confirm", lambda checks, *_: checks._worker.world.sleep(1))
-    attempts = get_nan(script := training(0, stages=2), monkeypatch, in_the_loss)
+
+
+def watch_passes(monkeypatch: pytest.MonkeyPatch, bad: str = "") -> dict[int, set[str]]:
+    """By layer, the hosts that have voted on `MICRO_BATCH`. The `bad` one spoils its passes, and all that follow."""
+
+    def confirm_all_passes(checks: Any, *rest: Any) -> tuple[m.PassHashes, ...]:
+        passes, layout = real(checks, *rest), checks._worker.trainer.stage.layout
+        found = []
+        for one in passes:
+            hosts[one.layer].add(checks._worker.host)
+            earlier = [
+                route for chunk, route in zip(layout.chunks, layout.routes(), strict=True) if chunk.start <= one.layer
+            ]
+            is_spoilt = any(m.host_of(route[one.micro_batch]) == bad for route in earlier)
+            found.append(replace(one, forward="not a number") if is_spoilt else one)
+        return tuple(found)
+
+    real, hosts = train_step.confirm_all_passes, {layer: set[str]() for layer in range(LAYERS)}
+    monkeypatch.setattr(train_step, "confirm_all_passes", confirm_all_passes)
+    return hosts
+
+
+@pytest.mark.usefixtures("no_checkers")
+@pytest.mark.parametrize(
+    ("hosts", "stages"), [((1, 1), 1), ((1, 1), 2), ((1, 1, 1), 2), ((1, 1, 1), 3), ((3, 1), 4), ((4, 2), 3)]
+)
+def test_a_run_whose_checkers_cannot_work_skips_once_two_machines_have_computed_each_pass(
+    hosts: tuple[int, ...], stages: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    get_nan(script := training(0, stages, hosts=(0, *hosts)), monkeypatch, in_the_loss)
+    computed_by = watch_passes(monkeypatch)
     script.until(lambda: any(one.result.skipped for one in script.leader.machine.log.decisions.values()))
-    assert len(attempts.hosts) == 2
+    assert all(len(own) > 1 for own in computed_by.values())
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/skip-without-working-checkers.md")
+@pytest.mark.usefixtures("no_checkers")
 def test_such_a_run_does_not_skip_on_the_word_of_a_faulty_machine(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(instrumented._SpotChecks, "confirm", lambda checks, *_: checks._worker.world.sleep(1))
     script = training(0)
     get_nan(script, monkeypatch, lambda step: sorted(step.computed) if step._worker.host == "h1" else [])
-    try:
-        script.until(lambda: state(script).barred_machines)
-    except Violation as violation:
-        assert violation.check == "replicas"
-        pytest.fail(f"a sound step was skipped: {violation}")
+    script.until(lambda: state(script).barred_machines)
+    assert list(state(script).barred_machines) == ["h1"]
+
+
+@pytest.mark.usefixtures("no_checkers")
+@pytest.mark.parametrize("bad", ["h1", "h2"])
+@pytest.mark.parametrize(("machines", "stages"), [(2, 1), (2, 2), (3, 2), (3, 3)])
+def test_nor_if_that_machine_is_on_every_route(
+    machines: int, stages: int, bad: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The passes' hashes single it out, if there is a third machine."""
+    script = training(0, stages, hosts=(0, *[1] * machines))
+    get_nan(script, monkeypatch, lambda step: sorted(step.computed) if step._worker.host == bad else [])
+    watch_passes(monkeypatch, bad)
+    script.run.checks._event = lambda *_: None
+    script.until(lambda: script.events(events.Failed) or state(script).barred_machines)
+    assert list(state(script).barred_machines) == [bad] * (machines > 2)
+    assert not any(event.skipped for event in script.events(events.Stepped))
+
+
+@pytest.mark.usefixtures("no_checkers")
+def test_it_saves_and_ends_if_no_other_machine_can_hold_a_layer(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(Recovery, "_for_second_opinions", lambda _, planned, *rest: planned)
+    get_nan(script := training(0, 2, hosts=(0, 1, 1)), monkeypatch, in_the_loss)
+    script.run.checks._event = lambda *_: None
+    script.until_event(events.Failed)
+    assert "only one machine's word" in script.events(events.Failed)[0].message
+    assert script.events(events.Saved)[-1].step == STEP - 1

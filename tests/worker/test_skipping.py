@@ -1,10 +1,14 @@
 """`on_nonfinite="skip"`: a step that is not finite has no update, alike in a run and in its reference."""
 
+import subprocess
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 
-from tests.support.harness import JOBS, unbroken
+from tests.support.harness import JOBS, Command, unbroken
+from tests.support.servers import EtcdCluster
+from tests.worker.test_faulty_machine import on_machine
 
 JOB = JOBS / "skipping.py"
 
@@ -22,3 +26,27 @@ def test_a_step_that_is_not_finite_advances_only_the_data_and_the_schedule(tmp_p
             assert [event["step"] for event in output.all("step") if event[figure] is None] == skipped
     assert steps[10]["metrics"]["lr"] == pytest.approx(0.01 * 0.5**9)
     assert "ok    The run is exact" in unbroken("verify", tmp_path / "run", "--against", tmp_path / "reference").output
+
+
+def test_without_checkers_two_machines_change_places_to_confirm_it(tmp_path: Path) -> None:
+    if subprocess.call([*on_machine("trial"), "true"]):
+        pytest.skip("Host names of their own need root.")
+    with EtcdCluster(tmp_path / "etcd", size=1) as etcd, ExitStack() as stack:
+        flags = (
+            "--dir",
+            tmp_path / "run",
+            "--etcd",
+            etcd.endpoints,
+            "--json",
+            "--stages",
+            2,
+            "--set",
+            "has_checkers=False",
+        )
+        env = {"UNBROKEN_TOKEN": "the secret of a test"}
+        hosts = [stack.enter_context(Command("join", JOB, *flags, env=env, prefix=on_machine(name))) for name in "ab"]
+        for host in hosts:
+            host.wait()
+    history = unbroken("history", tmp_path / "run")
+    assert [event["step"] for event in history.all("step") if event.get("skipped")] == [5, 9, 16]
+    assert len({event["workers"][0]["host"] for event in history.all("layout")}) == 2

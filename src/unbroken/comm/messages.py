@@ -711,6 +711,17 @@ class Path(msgspec.Struct, frozen=True, array_like=True):
     """Whether the network held that burst back. Otherwise it could have carried more."""
 
 
+class PassHashes(msgspec.Struct, frozen=True, array_like=True):
+    """What a worker has computed for one layer and micro-batch."""
+
+    layer: int
+    micro_batch: int
+    forward: str
+    backward: str
+    is_checked: bool
+    """Whether another machine's checker has got the same."""
+
+
 class Vote(_Message, frozen=True, omit_defaults=True):
     """A worker is prepared to apply a step: its gradients are all-reduced, and its state still has its hashes."""
 
@@ -739,6 +750,8 @@ class Vote(_Message, frozen=True, omit_defaults=True):
     """By the name of another site, the connection to it that has carried the most."""
     changed_constants: tuple[str, ...] = ()
     """The layers in which one bit of an unsaved tensor has changed, by a flip or by the job's own write."""
+    passes: tuple[PassHashes, ...] = ()
+    """Of the micro-batches in `Work.confirm`."""
 
 
 class Done(_Message, frozen=True):

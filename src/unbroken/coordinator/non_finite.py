@@ -4,6 +4,7 @@ Nothing that the first attempt says can tell, so the step is always computed aga
 
 - To skip it, the run needs evidence. In the second attempt, other machines' checkers repeat every pass of a micro-batch
   that is not finite, before the workers vote. A checker that disagrees ends the attempt with a finding.
+  What no checker could repeat is left to other machines' workers: see second_opinions.py.
 - If the job would end there, or if the second attempt is finite, the step is tried without the host that seems to be
   the cause. That is only a guess, and it never decides about a step's bits.
 """
@@ -102,7 +103,6 @@ class NonFiniteSteps:
         confirmed = set(self._round.work.confirm)
         # Without a culprit, only a total has overflowed, and every micro-batch has a part in that.
         if culprits & confirmed or len(confirmed) == micro_batches:
-            self._unconfirmed = None
             return None
         self._unconfirmed = self._guess(step, votes)
         return Confirm((min(culprits),) if culprits else tuple(range(micro_batches)))

@@ -31,6 +31,7 @@ from unbroken.coordinator.membership import Membership
 from unbroken.coordinator.repair import RepairPlan, plan_repair
 from unbroken.coordinator.restore import Restore
 from unbroken.coordinator.round import Round
+from unbroken.coordinator.second_opinions import SecondOpinions, Wanted, new_opinions, rerouted, swapped
 from unbroken.coordinator.stalls import Stalls
 from unbroken.coordinator.step_log import StepLog
 from unbroken.coordinator.ties import Culprits, Results, Risk, Ties, summarise
@@ -101,12 +102,6 @@ def disputed(step: int, of: m.ResultKind, results: Results) -> dict[str, m.Dispu
     }
 
 
-def _swapped(layout: Layout, one: str, other: str) -> Layout:
-    places = {one: other, other: one}
-    dp_groups = tuple(tuple(places.get(w, w) for w in group) for group in layout.dp_groups)
-    return replace(layout, dp_groups=dp_groups, witnesses=())
-
-
 def _newcomers_by_stage(layout: Layout, proposal: Layout | None, present: Set[str]) -> list[list[str]]:
     """The workers that were about to join a stage of `layout` when the fault came. They can help to repair the step."""
     if proposal is None or (proposal.cuts, len(proposal.dp_groups)) != (layout.cuts, len(layout.dp_groups)):
@@ -143,6 +138,8 @@ class Recovery:
         """Workers that have yet to drop a state that is known to be wrong."""
         self.failure: m.Problem | None = None
         """Ends the run, but only once a quiesce has shown that no corrupt state was its cause."""
+        self.opinions: SecondOpinions | None = None
+        """About a step that is to be skipped, if no checker could confirm that."""
         self._may_repair = True
         self._search, self._diverged_in = DivergenceSearch(self._suffice), 0
         self._profile, self._membership, self._balancer = config.profile, membership, balancer
@@ -355,6 +352,7 @@ class Recovery:
     def completed(self, step: int, placed: Set[str]) -> None:
         """Only now that a step has completed without them is it known that faults were the hosts', not the job's."""
         self.loops.stepped(step)
+        self.opinions = None
         if culprit := self._search.completed(step, self._membership.live.keys() - placed):
             self.blame.note(m.Fault(culprit, "corrupt", step, self._diverged_in, summary=_DIVERGED))
         told: set[str] = set()
@@ -453,8 +451,37 @@ class Recovery:
                 return None
             if machines != {lone_machine} and risk(mixed).rank <= risk(layout).rank:
                 layout, repair = mixed, None
+        if self.opinions and self.opinions.step == state.step + 1 and (wanted := self.opinions.wanted()):
+            layout, repair = self._for_second_opinions(layout, wanted, reports, state, risk), None
+            if not new_opinions(layout, wanted) and non_finite.awaits_another_machine(set(), self._membership):
+                return None
         self.blame.lacks_witness(sorted((lone | alone).difference(layout.workers)), state.step)
         return self._witnessed(layout), repair
+
+    def _for_second_opinions(
+        self,
+        planned: Layout,
+        wanted: Wanted,
+        reports: Mapping[str, m.Report],
+        state: m.StateHashes,
+        risk: Callable[[Layout], Risk],
+    ) -> Layout:
+        """The layout that gives the most `wanted` passes to other machines. It may have workers that were left out."""
+
+        def allows(layout: Layout) -> bool:
+            return self._balancer.fits(layout) and risk(layout).rank <= risk(planned).rank
+
+        everyone, heard = reports.keys() - self._membership.leaving, set[str]().union(*wanted.values())
+        teams = [worker for worker in everyone if m.machine_of(worker) not in heard], everyone
+        without, mixed = (
+            self._balancer.plan_as_equals({w: up_to_date(reports[w].state_hashes, state) for w in team})
+            if team
+            else None
+            for team in map(self._balancer.usable, teams)
+        )
+        plans = [plan for plan in (without, planned, mixed) if plan is planned or (plan and allows(plan))]
+        layouts = (rerouted(plan, wanted, everyone, allows) for plan in plans)
+        return max(layouts, key=lambda layout: new_opinions(layout, wanted))
 
     def _witnessed(self, layout: Layout) -> Layout:
         live = self._membership.live
@@ -462,7 +489,7 @@ class Recovery:
 
     def wants_other_pairs(self, step: int) -> bool:
         """Whether `step` is in dispute, and the layout in force would not settle it."""
-        if self._profile.skips_nonfinite and self.blame.first_nan(step):
+        if self._profile.skips_nonfinite and (self.blame.first_nan(step) or self.opinions):
             return True
         ties, layout = self.ties, self._balancer.layout
         if not (layout and ties.are_about(step)):
@@ -536,7 +563,7 @@ class Recovery:
                 for worker in group
                 if one not in group
             }
-            swaps = (_swapped(layout, one, other) for other in kinds.values())
+            swaps = (swapped(layout, one, other) for other in kinds.values())
             layout = min([layout, *filter(self._balancer.fits, swaps)], key=lambda layout: risk(layout).rank)
         return layout
 

@@ -20,6 +20,7 @@ from unbroken.coordinator.membership import Membership
 from unbroken.coordinator.non_finite import Confirm, NonFiniteSteps, Votes
 from unbroken.coordinator.recovery import Recovery
 from unbroken.coordinator.round import Round
+from unbroken.coordinator.second_opinions import SecondOpinions
 from unbroken.coordinator.step_log import StepLog
 from unbroken.errors import JobFailed, Refused, UnbrokenError
 from unbroken.numerics.rate_hashes import CarriedRates, RateHashes, earlier_hashes
@@ -29,6 +30,10 @@ from unbroken.preflight.profile import JobProfile
 
 _CHANGED_ON_THE_WAY = (
     "tensors between stages were not what their sender computed, or gradients were added or rounded wrongly"
+)
+_NO_SECOND_OPINION = (
+    "Step {step} is not finite, but only one machine's word says so: no other could check or hold layer {layer}. "
+    "Mend what the hosts' warnings about spot checks name, or add a host that can hold that layer, and resume."
 )
 
 
@@ -87,6 +92,8 @@ class VoteCounter:
     def count(self, step: int, votes: Votes) -> StepResult | Retry | Rescale | Confirm:
         """Raises if the run has reported another result for this step, or other learning rates for earlier ones."""
         non_finite, may_skip = self._non_finite, self.profile.skips_nonfinite
+        if again := self._hear_second_opinion(step, votes):
+            return again
         if finding := non_finite.finding(step, votes):
             return Retry(finding=finding)
         if non_finite.suspects_a_host(step, votes, may_skip):
@@ -105,6 +112,8 @@ class VoteCounter:
             again := non_finite.confirmation(step, votes, self.profile.order.micro_batches_of(step))
         ):
             return again
+        if result.skipped and (retry := self._ask_for_second_opinion(step, votes)):
+            return retry
         if not (result.skipped or self.referee.accepts_sums(step)):
             return Retry()
         self._warn(result, votes)
@@ -121,6 +130,37 @@ class VoteCounter:
     def held_out_hash(self, votes: Votes) -> int:
         """For `Decision.held_out`."""
         return self.log.held_out or self.profile.hashing_is_agreed * inputs.held_out_hash(votes)
+
+    def _hear_second_opinion(self, step: int, votes: Votes) -> Retry | Confirm | None:
+        """Compares this attempt's passes with those of earlier ones that no checker could repeat."""
+        opinions = self.recovery.opinions
+        if opinions is None or opinions.step != step:
+            return None
+        if not self.round.work.confirm:
+            return Confirm(opinions.micro_batches)
+        if self.round.work.confirm != opinions.micro_batches:
+            return None
+        opinions.add(votes)
+        if finding := opinions.finding(self.membership.live):
+            return Retry(finding=finding)
+        return self._retry_for(opinions)
+
+    def _ask_for_second_opinion(self, step: int, votes: Votes) -> Retry | None:
+        """For a step that is to be skipped. If all votes are still one machine's, the run can have no other."""
+        known, confirm = self.recovery.opinions, self.round.work.confirm
+        if (known and (known.step, known.micro_batches) == (step, confirm)) or len(m.machines_of(votes)) == 1:
+            return None
+        opinions = SecondOpinions(step, confirm, known)
+        opinions.add(votes)
+        return self._retry_for(opinions)
+
+    def _retry_for(self, opinions: SecondOpinions) -> Retry | None:
+        if not (wanted := opinions.wanted()):
+            return None
+        if opinions.is_stuck:
+            return Retry(failure=JobFailed(_NO_SECOND_OPINION.format(step=opinions.step, layer=min(wanted)[1])))
+        self.recovery.opinions = opinions
+        return self._retry_anew()
 
     def _check_history(self, step: int, votes: Votes, result: StepResult | None) -> Retry | None:
         """Compares a recomputed step and the evaluation before it. Raises `Diverged` if no further attempt can help."""

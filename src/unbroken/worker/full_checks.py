@@ -8,20 +8,21 @@ from collections import defaultdict
 from collections.abc import Sequence
 from itertools import count
 
-from unbroken.comm.messages import machine_of
+from unbroken.comm.messages import PassHashes, machine_of
 from unbroken.numerics.samples import FullSampler, Named, Sample
 from unbroken.worker.replica import Replica
 from unbroken.worker.spot_checks import SpotChecks
 
 _TRIES_FOR_A_SKIP = 3
-"""Each asks every other machine. Without --checks all, a run whose checkers cannot work trains on unchecked."""
+"""Each asks every other machine. Then other machines' workers are asked: see coordinator/second_opinions.py."""
 
 
 def confirm_all_passes(
     checks: SpotChecks, sampler: FullSampler, replica: Replica, generation: int, me: str, workers: Sequence[str]
-) -> None:
-    """Returns only once each pass is confirmed. A finding, or any other new generation, ends it with `Abandoned`.
+) -> tuple[PassHashes, ...]:
+    """Returns `Vote.passes`. With `--checks all`, there are none, and it returns only once each pass is confirmed.
 
+    A finding, or any other new generation, ends it with `Abandoned`.
     One layer is under way at a time, which bounds the memory for copies of weights.
     """
     samples: dict[int, list[tuple[Sample, Named]]] = defaultdict(list)
@@ -32,13 +33,19 @@ def confirm_all_passes(
         samples[layer].append((checks.pass_sample(replica, layer, micro_batch, recording), recording.tensors))
     others = [worker for worker in workers if machine_of(worker) != machine_of(me)]
     turns = count(workers.index(me))
-    failures = 0
+    failures, checked = 0, set[int]()
     for layer, own in samples.items() if others else ():
-        while not checks.confirm(own, replica, layer, generation, _one_on_each_machine(others, next(turns))):
+        while not (sampler.only and failures >= _TRIES_FOR_A_SKIP):
+            if checks.confirm(own, replica, layer, generation, _one_on_each_machine(others, next(turns))):
+                checked.add(layer)
+                break
             replica.verify()  # No checker takes weights that lack their hash, however often it is asked.
             failures += 1
-            if sampler.only and failures >= _TRIES_FOR_A_SKIP:
-                break
+    recordings = sampler.recordings if sampler.only else {}
+    return tuple(
+        PassHashes(layer, micro_batch, *recording.hashes(), is_checked=layer in checked and recording.complete)
+        for (layer, micro_batch), recording in recordings.items()
+    )
 
 
 def _one_on_each_machine(workers: Sequence[str], turn: int) -> list[str]:
