@@ -171,7 +171,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | bug | status |
 |---|---|
 | [An import takes a folder whose save crashed between two ranks](import-of-a-crashed-save.md) | **open** |
-| [Without working checkers, a faulty machine's NaN can skip a sound step](skip-without-working-checkers.md) | **open** |
+| [Without working checkers, a faulty machine's NaN can skip a sound step](skip-without-working-checkers.md) | fixed |
 | [A layer can act on whether a file exists, or on a global that every layer may set](layer-acts-on-a-flag.md) | open |
 | [A data set that depends on its past can pass the spot checks if its examples come from a server](served-examples-depend-on-the-past.md) | **open** |
 | [A check of the preflight that raised counted as passed](failed-check-counts-as-passed.md) | fixed |

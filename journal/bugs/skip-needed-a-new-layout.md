@@ -16,7 +16,7 @@ The guess remains only to choose which host a retry does without, and it now pas
 We first meant to drop the guess altogether. But a NaN that comes only once leaves no pass to repeat, and the run would then end where it used to bar the machine.
 
 An independent tester found two hangs in the first form. A frozen agent never answered a peer's check, and its worker was not evicted, since it did not wait itself. It now counts as stalled, also with `--checks all`.
-And checkers that could no longer load the job were asked for ever. After three rounds the step is now skipped on its two attempts, with the warning that such a run gives for all its checks.
+And checkers that could no longer load the job were asked for ever. After three rounds, [other machines' workers are asked](skip-without-working-checkers.md).
 
 **Cost.** A skipped step is computed twice, as before, plus one micro-batch. It no longer costs two layouts. On one host it used to be computed once.
 If only one machine can hold any stage, its word counts, as it does for every other result of that run. With two machines, one that keeps giving a NaN ends the run in doubt, since it takes a third to say which is wrong.
