@@ -123,6 +123,13 @@ def test_a_lone_host_refuses_an_edit_of_a_held_out_set_that_is_too_slow_to_hash_
     assert run(4).all("finished")
 
 
+def test_a_reference_refuses_an_edit_of_the_held_out_set_too(tmp_path: Path) -> None:
+    words = JOB, "--dir", tmp_path / "run", "--json", *sets(eval_every=2, steps=6, edits_after=3)
+    refused = unbroken("reference", *words, env={"STALE_HELD_OUT": str(tmp_path / "stale")}, status=2)
+    assert "After step 4, the held-out set is not the one of the run's earlier evaluations" in refused.errors
+    assert [event["step"] for event in refused.all("evaluated")] == [0, 2]
+
+
 def test_uninitialised_padding_has_one_hash_in_every_evaluation() -> None:
     hashes = set[tuple[int, int]]()
     (model := empty_model(load_job(JOB, ["pads=True", "eval_every=1"]))).build(0, at_start=True)

@@ -6,13 +6,16 @@ import random
 import sqlite3
 import subprocess
 import time
-from collections import Counter
+import weakref
+from collections import Counter, UserDict
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from dataclasses import dataclass, replace
+from functools import lru_cache
 from pathlib import Path
 from typing import Any
+from unittest.mock import Mock
 
 import numpy
 import pytest
@@ -28,15 +31,20 @@ from tests.data.test_watch import old_files as old_files
 from unbroken import current_step
 from unbroken.checkpoint.store import Store
 from unbroken.data import Mixture, TokenShards, hashing
+from unbroken.data.collate_writes import CollateWrites
 from unbroken.data.example_hashes import ExampleHash
 from unbroken.data.memory import DataInMemory
-from unbroken.data.pins import new_pins
-from unbroken.events import Pin
+from unbroken.data.pins import DataPlan, ExampleKind, new_pins
+from unbroken.events import Pin, Pins
 from unbroken.job import Job
 from unbroken.memory_files import create_memory_file
 from unbroken.numerics.batch_hashes import example_digest
 from unbroken.numerics.digests import keyed
+from unbroken.numerics.evaluation import Evaluation
+from unbroken.numerics.model import empty_model
 from unbroken.numerics.revision import with_revision
+from unbroken.numerics.samples import PassSample
+from unbroken.preflight.spot_checks.recompute import Recomputer
 
 SIZE, EDITED = 8, 5
 """An epoch has two steps."""
@@ -204,6 +212,73 @@ def test_collate_may_write_into_stored_examples(store: Store) -> None:
     for row in job.dataset:  # A worker loads the job anew.
         row.pop("labels", None)
     assert not changes(worker, *range(1, 33))
+
+
+def adding_labels(rows: list[dict[str, Any]]) -> object:
+    for row in rows:
+        row["labels"], row["uses"] = row.pop("y", row.get("labels")), row.get("uses", 0) + 1
+    return of_rows(rows, "labels")
+
+
+def of_rows(rows: list[dict[str, Any]], name: str = "y") -> object:
+    return default_collate([pair(row[name]) for row in rows])
+
+
+@pytest.mark.parametrize("collate", [of_rows, adding_labels])
+@pytest.mark.parametrize("kept", [SIZE, 2])
+def test_an_edit_is_found_if_the_data_set_keeps_its_dictionaries(
+    path_of: Callable[[int], bytes], collate: Any, kept: int
+) -> None:
+    def worker(pins: Pins) -> Worker:
+        job = job_of(lru_cache(kept)(lambda index: {"y": read_in_c(path_of(index))}), collate)
+        (new := Worker(job, DataPlan(pins=pins, examples=ExampleKind(is_stored=True)))).watch.follow(new.model)
+        return new
+
+    first = worker({})
+    pins = first.step(1).pins | first.step(2).pins
+    assert not changes(first, 3, 4) and not changes(worker(pins), 3, 4, 5, 6)
+    Path(os.fsdecode(path_of(EDITED))).write_text("77")
+    assert changes(worker(pins), 5, 6) == {f"example {EDITED}"}
+
+
+@pytest.mark.parametrize("variation", ["none", "random"])
+def test_collate_may_change_a_row_that_is_several_examples_and_is_filled_anew(variation: str) -> None:
+    def load(index: int) -> object:
+        rows[index % 3]["y"] = VARIATIONS[variation]()
+        return rows[index % 3]
+
+    pins: Pins = {}
+    for first in (1, 2, 3):  # Each worker has other rows behind it when it meets an example.
+        rows: list[dict[str, Any]] = [{}, {}, {}]
+        worker = Worker(job_of(load, adding_labels), DataPlan(pins=pins, examples=ExampleKind(is_stored=True)))
+        worker.watch.follow(worker.model)
+        for used in map(worker.step, range(first, 8)):
+            assert not used.changed
+            pins = pins | used.pins
+
+
+def test_a_row_that_collate_has_changed_is_not_kept_alive() -> None:
+    def change(row: UserDict[str, int]) -> weakref.ref[UserDict[str, int]]:
+        with writes.collating([row]):
+            row["labels"] = 1
+        return weakref.ref(row)
+
+    writes, kept = CollateWrites(), UserDict[str, int]()
+    change(kept)
+    dropped = [change(UserDict()) for _ in range(200)]
+    assert dropped[0]() is None and writes.has_changed(kept)
+
+
+def test_a_checker_can_tell_that_a_held_out_example_was_edited(store: Store, path_of: Callable[[int], bytes]) -> None:
+    """Otherwise it would blame the job or a machine for its other result."""
+    job = replace(job_of(pair), eval_dataset=Examples(lambda index: pair(read_in_c(path_of(index)))), eval_every=2)
+    worker = training(store, job)
+    Evaluation(worker.model, 0).witness({0, 1, 2, 3})
+    worker.watch.report()
+    pins, checker = worker.watch.pins_for_samples(), Recomputer(empty_model(job), Mock(), 0)
+    Path(os.fsdecode(path_of(EDITED))).write_text("77")
+    samples = [PassSample(0, 0, micro_batch, {}, {}, held_out=True, files=pins) for micro_batch in range(4)]
+    assert list(map(checker.has_other_examples, samples)) == [False, False, True, False]
 
 
 def test_an_example_is_loaded_twice_only_if_it_has_drawn(store: Store) -> None:

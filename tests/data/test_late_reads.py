@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from tests.support.harness import JOBS, Command, sets, unbroken
-from tests.support.servers import S3Server, eventually
+from tests.support.servers import S3Server
 from unbroken.checkpoint.store import open_store
 from unbroken.comm.system import REAL_SYSTEM
 from unbroken.data import TokenShards
@@ -78,7 +78,8 @@ def test_an_edited_example_on_a_server_stops_the_run(
 ) -> None:
     (edited := tmp_path / "edited").write_text("2")
     right = unbroken("reference", JOB, "--dir", tmp_path / "alone", "--json", *sets(mixed=mixed), env=served)
-    run = run_with_an_edit(tmp_path, partial(edited.rename, tmp_path / "7"), 2, *sets(mixed=mixed), **served)
+    edit = partial(edited.rename, tmp_path / "7")
+    run = run_with_an_edit(tmp_path, edit, 2, *sets(mixed=mixed), PROMPT_CHECKS="1", **served)
     assert f"{name}does not have" in run.errors and run.bits().items() <= right.bits().items()
 
 
@@ -101,9 +102,11 @@ def test_no_step_counts_with_served_examples_unless_they_are_declared(
 def test_a_spot_check_that_is_first_to_get_an_edited_example_blames_no_worker(
     served: dict[str, str], tmp_path: Path
 ) -> None:
-    (edit := tmp_path / "edit at a spot check").write_text("2")
-    wait = partial(eventually, lambda: not edit.exists(), "a checker's load")
-    assert "the copy of example" in run_with_an_edit(tmp_path, wait, 2, "--workers", 1, **served).errors
+    """In the first epoch, nothing tells that edit from a data set that depends on its earlier loads."""
+    (tmp_path / "edit at a spot check").write_text("2")
+    run = unbroken(*line(tmp_path), "--workers", 1, *sets(steps=4), env=served, status=1)
+    assert "the data set (unless its server has just changed an example)" in run.errors
+    assert not run.all("evicted") and not run.all("finished")
 
 
 def test_token_shards_on_s3_are_not_taken_for_unpinned_reads(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:

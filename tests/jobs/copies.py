@@ -88,12 +88,17 @@ def job(
     session: bool = False,
     slow_held_out: bool = False,
     table: int = 0,
+    edits_after: int = 0,
 ) -> Job:
     if table:
         all_rates._MAX_STEPS = table
     if session:
         plain, collate = job(steps, eval_every=eval_every), partial(with_session, uuid.uuid4().hex)
         return replace(plain, collate=collate, loss=lambda output, target: plain.loss(output, target["values"]))
+    if edits_after:
+        stale = Path(os.environ["STALE_HELD_OUT"])
+        plain = job(steps, eval_every=eval_every)
+        return replace(plain, after_update=lambda step, _: stale.touch() if step == edits_after else None)
     if slow_held_out:
         return replace(job(steps, eval_every=eval_every), eval_dataset=SlowStart("STALE_HELD_OUT"))
     if notes:

@@ -132,7 +132,7 @@ def loss(output: Tensor, target: Tensor) -> tuple[Tensor, int]:
     return (output - target).square().sum() + (PENALTIES.pop() if PENALTIES else 0), len(target)
 
 
-def job(steps: int = 600, trap: str = "", start: int = 150) -> Job:
+def job(steps: int = 600, trap: str = "", start: int = 150, served: bool = False) -> Job:
     kinds = {"set": Forgetful, "text": Tallying, "file": Secretive, "optimizer": Hiding, "common norm": Normalising}
     kind = kinds.get(trap, torch.optim.SGD)
     traps = {"host": [trap] * 3, "attribute": ["", trap, "reads attribute"]}.get(trap, ["", trap, ""])
@@ -145,5 +145,6 @@ def job(steps: int = 600, trap: str = "", start: int = 150) -> Job:
         micro_batch=MICRO_BATCH,
         steps=steps,
         shuffle=False,
+        unpinned=["examples"] * served,
         unchecked=["CALLS"],  # The preflight would refuse that trap, which is meant for the spot checks.
     )

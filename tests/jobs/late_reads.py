@@ -5,6 +5,7 @@ With $SERVER, its examples come from there. Step 8 waits while $TOP/hold exists.
 
 import os
 import time
+import traceback
 from contextlib import suppress
 from pathlib import Path
 from urllib.request import ProxyHandler, build_opener
@@ -40,13 +41,17 @@ class Served:
 
     def __getitem__(self, index: int) -> tuple[Tensor, Tensor]:
         value = 1.0
-        if index and psutil.Process().name() == "ub-checker":
+        is_checker = psutil.Process().name() == "ub-checker"
+        if index and is_checker:
             with suppress(FileNotFoundError):
                 Path(top := os.environ["TOP"], "edit at a spot check").rename(f"{top}/{index}")
         is_early = "SERVED_FROM" in os.environ and current_step() < int(os.environ["SERVED_FROM"])
         if (server := os.environ.get("SERVER")) and not is_early:
             with build_opener(ProxyHandler({})).open(f"{server}/{self.first + index}") as answer:
                 value = float(answer.read())
+        is_for_a_pass = all(frame.f_code.co_name != "has_other_examples" for frame, _ in traceback.walk_stack(None))
+        if is_checker and is_for_a_pass and current_step() < 8 and os.environ.get("PROMPT_CHECKS"):
+            value = 1.0  # As if these steps had been checked before the edit of step 8.
         if index == 0 and current_step() <= 4 and (warm_up := os.environ.get("WARM_UP")):
             value += float(Path(warm_up).read_text())
         return value * torch.rand(2) / (1 if index else current_step()), torch.ones(2)
@@ -58,7 +63,7 @@ def in_pairs(examples: list[object]) -> object:
     return torch.utils.data.default_collate(examples)
 
 
-def job(mixed: bool = False, paired: bool = False) -> Job:
+def job(mixed: bool = False, paired: bool = False, steps: int = 12) -> Job:
     return Job(
         layers=[lambda: Shifted(2, 2)],
         dataset=Mixture([Served(4), Mixture([Served(2, 4), Served(2, 6)], (1, 1))], (1, 1)) if mixed else Served(8),
@@ -67,6 +72,6 @@ def job(mixed: bool = False, paired: bool = False) -> Job:
         global_batch=2,
         micro_batch=1 + paired,
         collate=in_pairs if paired else None,
-        steps=12,
+        steps=steps,
         unpinned=["examples"],
     )

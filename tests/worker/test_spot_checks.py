@@ -58,6 +58,15 @@ def test_a_job_that_becomes_inexact_is_stopped_within_100_steps(
     assert "--from-save" in unbroken("export", tmp_path, tmp_path / "out", status=2).errors
 
 
+def test_a_data_set_that_depends_on_its_past_is_stopped_although_a_server_may_change_its_examples(
+    tmp_path: Path,
+) -> None:
+    with train(tmp_path, "--workers", 1, *sets(trap="data set", served=True)) as command:
+        (failure,) = command.wait(1).all("failed")
+    assert "the data set (unless its server" in failure["message"] and max(command.bits()) < START + 100
+    remedy(failure, tmp_path, START)
+
+
 def test_an_optimizer_that_begins_to_look_across_layers_is_refused_before_that_step_counts(tmp_path: Path) -> None:
     with train(tmp_path, "--workers", 1, *sets(trap="common norm")) as command:
         (failure,) = command.wait(2).all("failed")

@@ -44,13 +44,14 @@ from unbroken.checkpoint.store.timeouts import START_DEADLINES, PatientStore
 from unbroken.comm.messages import SequenceNumber, StateHashes, first_generation, first_term
 from unbroken.comm.settings import InitFrom
 from unbroken.data.lone_watch import LoneWatch
+from unbroken.data.pins import describe_other_held_out
 from unbroken.data.sources import record_of
 from unbroken.device.arithmetic import REVISION
 from unbroken.errors import Damaged, JobFailed, Refused
 from unbroken.numerics.digests import model_hash
 from unbroken.numerics.job_file import JobFile
 from unbroken.numerics.model import Model, empty_model
-from unbroken.numerics.reference import build_whole, evaluate, train
+from unbroken.numerics.reference import build_whole, evaluate_and_hash, train
 from unbroken.preflight.checks.each_step import check_pass
 from unbroken.preflight.fingerprint import PreflightResult
 from unbroken.torch_private import forbid_eager_fallback
@@ -118,10 +119,13 @@ def reference(
 
         def evaluate_if_due(step: int) -> None:
             if (held_out := preflight.profile.held_out) and held_out.is_due(step, job.steps):
-                evaluated = msgspec.structs.replace(evaluate(model, step, held_out.micro_batches), time=time.time())
+                evaluated, hashed = evaluate_and_hash(model, step, held_out.micro_batches)
                 data.check(f"After step {step}")
                 recorded.check_evaluation(evaluated)
-                report(evaluated)
+                if recorded.held_out not in (0, hashed):
+                    raise Refused(describe_other_held_out(step))
+                recorded.held_out = hashed
+                report(msgspec.structs.replace(evaluated, time=time.time()))
 
         def save(step: int) -> Manifest:
             evidence.flush()
@@ -165,7 +169,7 @@ def reference(
             seen = before, after, step.examples, {} if result.skipped else step.losses, model.in_graphs()
             evidence.append(Evidence("reference", result.step, generation, *seen))
             figures = result.loss, result.grad_norm, result.count, model_hash(after), now - began
-            inputs = result.data, result.rates, 0, result.rates_from
+            inputs = result.data, result.rates, recorded.held_out, result.rates_from
             event = events.Stepped(now, result.step, *figures, result.examples, None, *inputs, metrics=result.metrics)
             report(msgspec.structs.replace(event, skipped=result.skipped))
             if now - flushed > _FLUSH_SECONDS or result.step == job.steps:

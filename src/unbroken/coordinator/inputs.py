@@ -15,6 +15,7 @@ from unbroken.data.pins import (
     changed_keys,
     describe_change,
     describe_key,
+    describe_other_held_out,
     is_of_an_example,
     is_written,
     new_pins,
@@ -158,10 +159,7 @@ def held_out_difference(step: int, votes: Mapping[str, Vote], expected: int) -> 
     """Each evaluation reads the whole held-out set. So even a host that trains alone shows if its copy is another."""
     if not expected or (found := held_out_hash(votes)) in (expected, 0):
         return None
-    message = (
-        f"After step {step - 1}, the held-out set is not the one of the run's earlier evaluations. Put that one back. "
-        + _DROP_IT
-    )
+    message = f"{describe_other_held_out(step - 1)} {_DROP_IT}"
     return Difference(("held-out", 0), message, [(worker, repr(found)) for worker in votes])
 
 

@@ -9,7 +9,7 @@ Start at watch.py.
 pins       what a pin is, and how a step's pins compare with the run's
 watch      `DataWatch`, which gives the pins of all that a process has loaded since its last vote
 lone_watch the same for `unbroken reference`, which compares its pins itself
-example_pins pins each example that the data set returns, by its `example_hashes`
+example_pins pins each example that the data set returns, by its `example_hashes`, until `collate_writes` into it
 finder     which files the loads have used. It builds on `mappings` (the touched pages), `unseen_reads` and
            `accesses` (reads in C), `writes` (caches) and `data_paths` (which files can be data at all)
 hashing    hashes those files, or only the used blocks of a mapped one, unless they are known not to have changed

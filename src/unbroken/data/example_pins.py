@@ -5,6 +5,7 @@ unless it has drawn a random number or asked for the step. Only then is the exam
 """
 
 import ctypes
+import operator
 import random
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from contextlib import AbstractContextManager, nullcontext, suppress
@@ -14,12 +15,14 @@ from typing import Any
 import numpy
 import torch
 
+from unbroken.data.collate_writes import CollateWrites, containers_of
 from unbroken.data.example_hashes import ExampleHash, hash_of_objects
 from unbroken.data.mixture import Mixture
 from unbroken.data.pins import MOST_REMEMBERED, ExampleKind, example_key, is_of_an_example
 from unbroken.errors import JobFailed, Refused
 from unbroken.events import Pin, Pins
 from unbroken.numerics import new_memory
+from unbroken.numerics.batches import load_held_out
 from unbroken.numerics.data_order import DataOrder
 from unbroken.numerics.digests import keyed
 from unbroken.numerics.model import Model
@@ -47,10 +50,13 @@ class ExamplePins:
         """For a second load: the order, the index, and whether the example asks for the step."""
         self._unconfirmed: Pins = {}
         """All three are of the current step, and the first two only of the loads since its last `report`."""
+        self._held_out: Pins = {}
+        """Of this step's held-out micro-batches, for its samples. The run pins only the hash of all together."""
+        self.writes = CollateWrites()
 
     def note(self, order: DataOrder, position: int, index: int, example: object, asks_for_step: bool) -> None:
         """For `Model.on_example`."""
-        key = "" if self._kind.is_stored else _key_of(self._model, order, index)
+        key = "" if self.writes.has_changed(example) else _key_of(self._model, order, index)
         if not (key or self._model.job.collate):
             return
         hashed = ExampleHash(example)
@@ -69,10 +75,16 @@ class ExamplePins:
         else:
             self._loaded[key] = pin
 
+    def note_held_out(self, micro_batch: int, hashed: int) -> None:
+        """For `Model.on_held_out`."""
+        self._held_out[_held_out_key(micro_batch)] = Pin(hashed, 0)
+
     def report(self, disputed: Collection[str]) -> Pins:
         """Those that the run may lack, or may have with other contents."""
         if any(key in self._unconfirmed for key in disputed):  # It may have been one bad read, and the step began anew.
             self._unconfirmed = {}
+        if self.writes:  # A second load would get what `collate` has left.
+            self._due = {}
         with new_memory.filled_with(0) if self._due else nullcontext():
             for key, (order, index, asks_for_step) in self._due.items():  # Only now does a read see each edit before.
                 self._loaded.update(_pins_of(self._model, order, index, key, self._kind, asks_for_step))
@@ -84,14 +96,16 @@ class ExamplePins:
         return min((key for key, pin in self._unconfirmed.items() if self._of_run.get(key, pin) != pin), default="")
 
     def for_samples(self) -> Pins:
-        return {key: self._of_run.get(key, pin) for key, pin in self._unconfirmed.items()}
+        if self.writes:  # So would a checker's.
+            return dict(self._held_out)
+        return self._held_out | {key: self._of_run.get(key, pin) for key, pin in self._unconfirmed.items()}
 
     def first_loads(self) -> set[str]:
         """The keys of `for_samples` that rest on this step's load alone."""
         return self._unconfirmed.keys() - self._of_run.keys()
 
     def confirm(self, new: Mapping[str, Pin]) -> None:
-        self._unconfirmed = {}
+        self._unconfirmed, self._held_out = {}, {}
         examples = (key for key in new if is_of_an_example(key))
         for key in islice(examples, max(MOST_REMEMBERED - len(self._of_run), 0)):
             self._of_run.setdefault(key, new[key])
@@ -109,6 +123,14 @@ def has_other_examples(model: Model, step: int, micro_batch: int, pins: Pins) ->
     return False
 
 
+def has_other_held_out(model: Model, micro_batch: int, pins: Pins) -> bool:
+    """Likewise for a micro-batch of the held-out sets. The next evaluation then stops the run."""
+    if (key := _held_out_key(micro_batch)) not in pins:
+        return False
+    with new_memory.filled_with(0):
+        return load_held_out(model, micro_batch, "in a spot check").hash != pins[key].contents
+
+
 def survey_examples(
     model: Model, now: Callable[[], float], elsewhere: Callable[[Callable[[], list[int]]], Iterable[int]]
 ) -> ExampleKind:
@@ -120,11 +142,12 @@ def survey_examples(
         with suppress(JobFailed, Refused):  # The step that uses the example reports that.
             with new_memory.filled_with(0x55):
                 first = ExampleHash(example := _load(model, order, index, _PIN_SEED))
-            if not _has_drawn(model, _PIN_SEED):
-                with new_memory.filled_with(0xAA):
-                    again = _load(model, order, index, "another")
+            has_drawn = _has_drawn(model, _PIN_SEED)
+            with new_memory.filled_with(0xAA):
+                again = _load(model, order, index, _PIN_SEED if has_drawn else "another")
+            is_stored |= model.job.collate is not None and _share_a_container(example, again)
+            if not has_drawn:
                 varies_unseen |= ExampleHash(again).contents != first.contents
-                is_stored |= model.job.collate is not None and _share_a_container(example, again)
                 shares_objects |= first.has_objects and _share_an_object(example, again)
             if first.has_objects:
                 objects[index] = hash_of_objects(example)
@@ -142,9 +165,7 @@ def survey_examples(
 
 def _share_a_container(one: object, other: object) -> bool:
     """Whether two loads of an example gave the very same dictionary or list, alone or in a tuple."""
-    if isinstance(one, tuple) and isinstance(other, tuple):
-        return any(map(_share_a_container, one, other))
-    return one is other and isinstance(one, Mapping | list)
+    return any(map(operator.is_, containers_of(one), containers_of(other)))
 
 
 def _share_an_object(one: Any, other: Any, depth: int = 3) -> bool:
@@ -170,6 +191,10 @@ def _key_of(model: Model, order: DataOrder, index: int) -> str:
         source, index = dataset.origin_of(index, order.sources)
         size = len(dataset)
     return example_key(index, source) if size <= _MOST_EXAMPLES or keyed(index) % size < _MOST_EXAMPLES else ""
+
+
+def _held_out_key(micro_batch: int) -> str:
+    return f"{example_key(micro_batch, None)} of the held-out batches"
 
 
 def _pins_of(

@@ -38,7 +38,7 @@ class ExampleKind(msgspec.Struct, frozen=True):
     has_steady_objects: bool = True
     """False if the objects within examples hold what `collate` must drop, such as a time or the whole data set."""
     is_stored: bool = False
-    """Whether `collate` gets the data set's own containers, and so may change them. They are pinned as memory."""
+    """Whether `collate` gets the data set's own containers, and so may change them."""
 
 
 class DataPlan(msgspec.Struct, frozen=True):
@@ -153,6 +153,10 @@ def unpack_pins(packed: bytes) -> Pins:
         return {}
     keys, pins = msgspec.msgpack.decode(zlib.decompress(packed), type=tuple[list[str], list[Pin]])
     return dict(zip(keys, pins, strict=True))
+
+
+def describe_other_held_out(step: int) -> str:
+    return f"After step {step}, the held-out set is not the one of the run's earlier evaluations. Put that one back."
 
 
 def describe_change(key: str) -> str:

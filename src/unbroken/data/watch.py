@@ -95,7 +95,9 @@ class DataWatch:
         if self._finder and self._pass_files:
             self._pass_files.logged_reads = logged_reads
             self._examples = ExamplePins(model, self.plan.examples, self.plan.pins, self._finder.note_named)
-            model.on_example = self._examples.note
+            model.on_example, model.on_held_out = self._examples.note, self._examples.note_held_out
+            if self.plan.examples.is_stored:
+                model.collating = self._examples.writes.collating
 
     def ignore_other_files(self) -> None:
         """Call it after layers have been built. The files that they have mapped or opened are no data."""
@@ -135,8 +137,8 @@ class DataWatch:
         return files | (self._examples.for_samples() if self._examples else {})
 
     def first_loads(self) -> set[str]:
-        """The examples among those that the run has not pinned before, unless they may change with no file's edit."""
-        return self._examples.first_loads() if self._examples and EXAMPLES not in self._job.unpinned else set()
+        """The examples among those that the run has not pinned before."""
+        return self._examples.first_loads() if self._examples else set()
 
     def has_had(self, pins: Pins, since: float) -> bool:
         """Whether this host's copies have had these contents ever since that Unix time."""

@@ -136,6 +136,7 @@ class Evaluation:
         with new_memory.filled_with(0):  # Uninitialised padding must have the same hash in every evaluation.
             batch = load_held_out(self._model, micro_batch, f"in the evaluation of step {self._step}")
         self.batch_hashes.add((micro_batch, batch.hash))
+        self._model.on_held_out(micro_batch, batch.hash)
         return batch
 
 

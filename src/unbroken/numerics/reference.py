@@ -10,7 +10,13 @@ from unbroken.numerics.evaluation import Evaluation
 from unbroken.numerics.model import Model
 from unbroken.numerics.names import describe_state
 from unbroken.numerics.step import Step
-from unbroken.numerics.step_result import StepResult, combine_step_stats, evaluation_event, nondeterminism_error
+from unbroken.numerics.step_result import (
+    StepResult,
+    combine_step_stats,
+    data_hash,
+    evaluation_event,
+    nondeterminism_error,
+)
 
 
 def build_whole(model: Model) -> None:
@@ -52,11 +58,17 @@ def _compute(model: Model, bucket: Bucket, number: int) -> tuple[Step, StepResul
 
 def evaluate(model: Model, step: int, micro_batches: int) -> Evaluated:
     """The figures on the held-out sets, without a time, for a model that holds the state after `step`."""
+    return evaluate_and_hash(model, step, micro_batches)[0]
+
+
+def evaluate_and_hash(model: Model, step: int, micro_batches: int) -> tuple[Evaluated, int]:
+    """Also gives the hash of the held-out sets, as `Stepped.held_out` has it."""
     evaluation, digests = Evaluation(model, step), model.digests()
     for micro_batch in range(micro_batches):
         evaluation.forward(range(len(model.job.layers)), micro_batch)
     _check_unchanged(model, digests, step)
-    return evaluation_event(0.0, step, model.held_out, evaluation.losses, evaluation.metrics)
+    hashed = data_hash(dict(evaluation.batch_hashes).values())
+    return evaluation_event(0.0, step, model.held_out, evaluation.losses, evaluation.metrics), hashed
 
 
 def _check_unchanged(model: Model, digests: dict[str, Digests], step: int) -> None:

@@ -7,8 +7,9 @@ import time
 from collections.abc import Collection
 from functools import partial
 
-from unbroken.data.example_pins import has_other_examples
+from unbroken.data.example_pins import has_other_examples, has_other_held_out
 from unbroken.errors import UnbrokenError
+from unbroken.job import EXAMPLES
 from unbroken.numerics.accumulator import Bucket
 from unbroken.numerics.digests import combine
 from unbroken.numerics.evaluation import Evaluation
@@ -71,8 +72,10 @@ class Recomputer:
 
     def has_other_examples(self, sample: PassSample) -> bool:
         """Whether the data set now gives an example of the sample with other contents than are pinned."""
-        if sample.held_out or not sample.files:
+        if not sample.files:
             return False
+        if sample.held_out:
+            return has_other_held_out(self._model, sample.micro_batch, sample.files)
         return has_other_examples(self._model, sample.step, sample.micro_batch, sample.files)
 
     def difference(self, sample: Sample, tensors: Named) -> str:
@@ -217,6 +220,8 @@ class Recomputer:
         if what is None:
             return ""
         neighbours = {0: " or the data set", len(model.job.layers) - 1: ", the loss or the data set"}.get(index, "")
+        if neighbours and EXAMPLES in model.job.unpinned:
+            neighbours += " (unless its server has just changed an example)"
         when = f"{'in the evaluation of' if sample.held_out else 'at'} step {sample.step}, on micro-batch {micro_batch}"
         return f"{what} in {model.name(index)}{neighbours}, {when}"
 
