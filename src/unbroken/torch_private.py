@@ -173,6 +173,12 @@ def is_wrapped_by_scheduler(optimizer: torch.optim.Optimizer) -> bool:
     return hasattr(step, "_wrapped_by_lr_sched") and getattr(step, "__wrapped__", None) is type(optimizer).step
 
 
+def leave_out_steps(scheduler: torch.optim.lr_scheduler.LRScheduler, steps: int) -> None:
+    """Counts so many calls of `step`, and sets no rate."""
+    scheduler.last_epoch += steps
+    scheduler._step_count += steps
+
+
 TorchDispatchMode = _python_dispatch.TorchDispatchMode
 without_function_modes = torch._C.DisableTorchFunction
 

@@ -1,8 +1,9 @@
 """Calls the job's `optimizer` and `lr_scheduler`, and checks what they return."""
 
 import copy
-from collections.abc import Container, Iterator, Sequence
+from collections.abc import Container, Iterable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
+from functools import partial
 from typing import Any, NamedTuple, TypeVar
 
 import numpy
@@ -16,6 +17,7 @@ from unbroken.job import Job
 from unbroken.numerics.calls import Calls
 from unbroken.numerics.names import BUILDING, describe_state
 from unbroken.numerics.planned_optimizer import optimizer_function
+from unbroken.numerics.state import SCALARS
 from unbroken.numerics.update.audited import is_stock
 from unbroken.numerics.update.guard import Guard, guarded
 from unbroken.numerics.update.reach import Reach, Unsealed
@@ -26,6 +28,7 @@ NO_PARAMETERS = "empty parameter list"
 """What PyTorch's ValueError says if an optimizer is given no parameter."""
 _T = TypeVar("_T")
 _Group = dict[str, Any]
+_is_of_numpy = partial(type.__instancecheck__, numpy.generic)
 
 
 class Built(NamedTuple):
@@ -52,15 +55,23 @@ class Built(NamedTuple):
     def groups(self) -> list[dict[str, Any]]:
         return list({id(group): group for one in self.all_optimizers() for group in one.param_groups}.values())
 
-    def make_numbers_plain(self) -> None:
-        """A NumPy number would come back from a checkpoint as a Python number, which computes differently."""
-        for scheduler in self.all_schedulers():
-            for values in (*scheduler.optimizer.param_groups, vars(scheduler)):
-                for key, value in values.items():
-                    if isinstance(value, numpy.generic):
-                        values[key] = value.item()
-                    elif isinstance(value, list) and any(isinstance(item, numpy.generic) for item in value):
-                        values[key] = [item.item() if isinstance(item, numpy.generic) else item for item in value]
+    def scheduled_values(self) -> list[dict[str, Any]]:
+        """The schedulers' groups and attributes."""
+        schedulers = self.all_schedulers()
+        groups = {id(group): group for one in schedulers for group in one.optimizer.param_groups}
+        return [*groups.values(), *map(vars, schedulers)]
+
+
+def make_numbers_plain(holders: Iterable[dict[str, Any]]) -> None:
+    """A NumPy number would come back from a checkpoint as a Python number, which computes differently."""
+    for values in holders:
+        for key, value in values.items():
+            if type(value) in SCALARS:
+                continue
+            if _is_of_numpy(value):
+                values[key] = value.item()
+            elif isinstance(value, list) and key != "params" and any(map(_is_of_numpy, value)):
+                values[key] = [item.item() if _is_of_numpy(item) else item for item in value]
 
 
 def build(job: Job, calls: Calls, name: str, named: Named, subject: str = "") -> Built:
@@ -103,7 +114,7 @@ def build(job: Job, calls: Calls, name: str, named: Named, subject: str = "") ->
     hooked = {parameter for parameter, before in hooks.items() if hook_numbers(parameter) != before}
     has_computed = any(guard.has_computed for guard in guards)
     built = Built(optimizers, schedulers, has_stock_optimizers, rewritten, hooked, has_computed)
-    built.make_numbers_plain()
+    make_numbers_plain(built.scheduled_values())
     return built
 
 
@@ -205,6 +216,7 @@ def _nested(outermost: Sequence[_T], kind: type[_T]) -> list[_T]:
     found = list(outermost)
     for outer in found:
         for value in vars(outer).values():
-            held = value if isinstance(value, list | tuple) else [value]
-            found += [inner for inner in held if isinstance(inner, kind) and inner not in found]
+            if type(value) not in SCALARS:
+                held = value if isinstance(value, (list, tuple)) else [value]
+                found += [inner for inner in held if isinstance(inner, kind) and inner not in found]
     return found

@@ -24,7 +24,7 @@ from unbroken.numerics.planned_optimizer import optimizer_function, plain_names,
 from unbroken.numerics.rate_hashes import SCHEDULED
 from unbroken.numerics.state import EXTRA, State, read_json, write_json
 from unbroken.numerics.update import audited, libraries
-from unbroken.numerics.update.building import build
+from unbroken.numerics.update.building import build, make_numbers_plain
 from unbroken.numerics.update.disguise import QUESTIONS
 from unbroken.numerics.update.frozen import Frozen
 from unbroken.numerics.update.graph import Graph
@@ -32,6 +32,7 @@ from unbroken.numerics.update.guard import PER_LAYER, READS, guarded
 from unbroken.numerics.update.kept_weights import keeping_values
 from unbroken.numerics.update.reach import Reach, Unsealed
 from unbroken.numerics.update.rehearsal import CallNotes, Rehearsals
+from unbroken.numerics.update.replay import replay
 from unbroken.numerics.update.stock_state import StockState, other_optimizer
 from unbroken.numerics.update.surroundings import Surroundings
 from unbroken.torch_private import (
@@ -159,10 +160,10 @@ class SealedUpdate:
 
     def advance_schedulers(self) -> None:
         """The same, for a caller that seeds the generators itself."""
-        with self._guard(allows_draws=True):
+        with self._guard(allows_draws=True) if self._stand_ins or self._call_notes else nullcontext():
             for scheduler in self.built.schedulers:
                 scheduler.step()
-        self.built.make_numbers_plain()
+        make_numbers_plain(self._scheduled_values or self.built.scheduled_values())
 
     def reset_schedule(self) -> None:
         """The schedulers and the groups' rates become as they were built."""
@@ -177,8 +178,11 @@ class SealedUpdate:
     def replay_schedule(self, steps: int) -> None:
         """Takes the schedulers, which are as they were built, past so many steps."""
         with warnings.catch_warnings(action="ignore"):  # PyTorch warns that no update was made.
+            if self.built.schedulers and not self.graph:
+                return replay(self.built, self.stock_state, self._calls, self.step_schedulers, steps)
             for number in range(1, steps + 1) if self.built.schedulers else ():
                 self.step_schedulers(number)
+        return None
 
     def has_the_schedule_of(self, saved: State) -> bool:
         """False if a resume has replaced `lr_scheduler` since that state was made."""
@@ -286,7 +290,10 @@ class SealedUpdate:
         self._built_rates = [_rates_of(group) for group in self.groups() if self._schedule]
         self.places = self._places()
         self.graph: Graph | None = None
+        self._scheduled_values: list[dict[str, Any]] = []
+        """Empty if the job's code could replace them."""
         if self.built.has_stock_optimizers and not self.runs_job_code:
+            self._scheduled_values = self.built.scheduled_values()
             functions.refuse_what_is_outside()
             for group in self.groups() if self.stored_names else ():  # They are saved, and no code reads names there.
                 group.update({key: renamed(value, self.stored_names) for key, value in group.items()})

@@ -21,7 +21,7 @@ class StockState:
     ) -> None:
         """`name` is the layer state's, and `own` has its trainable parameters."""
         self._name, self._own, self._optimizers, self._schedulers = name, own, optimizers, schedulers
-        self.as_built = [copy.deepcopy(_real(vars(scheduler))) for scheduler in schedulers]
+        self.as_built = [copy.deepcopy(plain_attributes(scheduler)) for scheduler in schedulers]
         """The schedulers' attributes. Only those that change are saved, since the job makes the others again."""
         self._texts = [{key: _as_text(value) for key, value in built.items()} for built in self.as_built]
 
@@ -38,8 +38,8 @@ class StockState:
 
     def record_schedulers(self, tensors: State) -> dict[str, Any]:
         changed = [
-            {key: value for key, value in _real(vars(scheduler)).items() if (texts.get(key) or "") != _as_text(value)}
-            for scheduler, texts in zip(self._schedulers, self._texts, strict=True)
+            {key: value for key, value in plain_attributes(one).items() if (texts.get(key) or "") != _as_text(value)}
+            for one, texts in zip(self._schedulers, self._texts, strict=True)
         ]
         return {"scheduler": flatten(changed, f"{EXTRA}{self._name}.scheduler", tensors)} if changed else {}
 
@@ -64,7 +64,7 @@ class StockState:
     def set_schedulers(self, changes: Sequence[dict[str, Any]]) -> None:
         """Each scheduler becomes as it was built, but for its `changes`."""
         for scheduler, built, changed in zip(self._schedulers, self.as_built, changes, strict=True):
-            for key in _real(vars(scheduler)):
+            for key in plain_attributes(scheduler):
                 delattr(scheduler, key)
             vars(scheduler).update(copy.deepcopy(built) | changed)
 
@@ -80,9 +80,9 @@ def other_optimizer(name: str) -> Refused:
     )
 
 
-def _real(attributes: Mapping[str, Any]) -> dict[str, Any]:
+def plain_attributes(scheduler: LRScheduler) -> dict[str, Any]:
     """Those that can be flattened, and hold neither a parameter nor a stand-in."""
-    return {key: value for key, value in savable(attributes).items() if is_plain_data(value)}
+    return {key: value for key, value in savable(vars(scheduler)).items() if is_plain_data(value)}
 
 
 def is_plain_data(value: object) -> bool:
