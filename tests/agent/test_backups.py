@@ -1,5 +1,6 @@
 """A backup that is put back stays the run, and a copy in another directory leaves the live original alone."""
 
+import itertools
 import shutil
 import signal
 from collections.abc import Iterator
@@ -97,6 +98,29 @@ def test_a_process_that_wakes_writes_no_log_into_a_backup() -> None:
     with pytest.raises(Superseded):
         record_steps(FencedStore(woken), range(1, 90))
     assert store.data == backup
+
+
+@pytest.mark.parametrize("requests", range(8))
+def test_a_backup_that_is_put_back_during_a_reading_is_not_taken_for_damage(
+    requests: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    save(store := Files(), 0, 20)
+    (backup := Files()).data = dict(store.data)
+    Ledger(store).append(Launch("frozen", 0, "etcd"))
+    (woken := Ledger(store, "frozen")).read()
+    for number in range(3):
+        Ledger(store).append(Launch("frozen", number, "etcd"))
+        Ledger(backup).append(Launch(f"new {number}", 0, "etcd"))
+    counter, get = itertools.count(), store.get
+
+    def get_and_freeze(*arguments: object) -> bytes | None:
+        store.data = backup.data if next(counter) == requests else store.data
+        return get(*arguments)
+
+    monkeypatch.setattr(store, "get", get_and_freeze)
+    with pytest.raises(Superseded):
+        for _ in range(8):
+            woken.read()
 
 
 def test_a_copy_that_goes_back_with_the_same_etcd_is_refused(tmp_path: Path, etcd: Etcd) -> None:

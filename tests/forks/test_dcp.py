@@ -111,7 +111,7 @@ def test_an_export_that_is_imported_again_goes_on_with_the_run_s_bits(tmp_path: 
 
 
 _SHARDED = """
-import sys, torch.distributed as dist, torch.distributed.checkpoint as dcp
+import os, sys, torch.distributed as dist, torch.distributed.checkpoint as dcp
 from torch.distributed.tensor import Shard, distribute_tensor, init_device_mesh
 from tests.forks.test_dcp import PlainLoop
 folder, rank = sys.argv[1], int(sys.argv[2])
@@ -124,7 +124,7 @@ state = loop.state(flat=True)
 beside = {"train_state": {"step": 4}, "lr_scheduler": {"last_epoch": 4}, "dataloader": {f"dp_rank_{rank}": b"x"}}
 dcp.save(sharded(state["model"]) | {"optimizer": sharded(state["optimizer"])} | beside, checkpoint_id=folder)
 dist.barrier()
-__import__("os")._exit(0)  # Gloo's teardown can abort a rank. Every file is whole by now.
+os._exit(0)  # Gloo's teardown can abort a rank. Every file is whole by now.
 """
 
 

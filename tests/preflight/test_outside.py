@@ -11,7 +11,8 @@ from tests.support.harness import JOBS
 from tests.support.open_bugs import expect, open_bug
 from tests.support.preflight import outcomes
 from unbroken.numerics.model import empty_model
-from unbroken.preflight.checks import counters, leftovers
+from unbroken.preflight import definitions
+from unbroken.preflight.checks import counters
 from unbroken.preflight.spot_checks.side_effects import later_results
 
 JOB = JOBS / "outside.py"
@@ -38,8 +39,8 @@ def test_a_layer_that_acts_on_a_flag_is_refused() -> None:
 
 
 def test_a_small_constant_is_no_reading_of_a_young_clock(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(leftovers, "BEFORE_THE_JOB", 110.0)
-    monkeypatch.setattr(leftovers, "time", SimpleNamespace(monotonic=lambda: 120.0, time=time.time))
+    monkeypatch.setattr(definitions, "BEFORE_THE_JOB", 110.0)
+    monkeypatch.setattr(definitions, "time", SimpleNamespace(monotonic=lambda: 120.0, time=time.time))
     found = counters._numbers_within([{"eps": 1e-8, "began": 115.123456789}])
     assert [number.name for number in counters.start_times(found)] == ["began"]
 

@@ -3,12 +3,14 @@
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 import torch
 from safetensors.torch import save_file
 
 from tests.support.harness import sets, unbroken
+from unbroken.preflight import definitions
 from unbroken.preflight.definitions import Holdings
 
 JOB = """
@@ -137,6 +139,15 @@ def test_a_file_that_is_edited_before_any_step_reads_it_counts_as_edited(resume:
 @pytest.mark.parametrize("hold", [lambda number: torch.linspace(0, number, 9), lambda number: number**0.5])
 def test_a_table_or_a_long_float_from_a_variable_is_a_setting(hold: Callable[[int], object]) -> None:
     assert len({Holdings(partial(max, hold(number))).settings for number in (101, 401)}) == 2
+
+
+@pytest.mark.parametrize("began", [(7200.12345, 1.8e9 - 5), (7200.123456789, 1.8e9 + 5)])
+def test_a_short_reading_or_a_clock_that_was_set_back_is_no_setting(
+    began: tuple[float, float], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(definitions, "BEFORE_THE_JOB", 7199.0)
+    monkeypatch.setattr(definitions, "time", SimpleNamespace(monotonic=lambda: 7201.0, time=lambda: 1.8e9))
+    assert Holdings(partial(max, began)).settings == Holdings(partial(max, (7200.987654321, 1.8e9 - 1))).settings
 
 
 def test_another_host_launch_or_folder_is_accepted(resume: Resume, tmp_path: Path) -> None:

@@ -209,7 +209,7 @@ class StorageThread:
                 flushes = len(self._flushes)
             try:
                 with self._watchdog.watching():
-                    self._work(requests)
+                    self._work_on_this_run(requests)
                 self._troubled_since = math.inf
                 self._full_since.pop("coordinator", None)
                 if closing or flushes:
@@ -233,6 +233,15 @@ class StorageThread:
                     self._requests = [request for request in self._requests if isinstance(request, MarkInDoubt)]
                 self._post(partial(self._coordinator.fail, error))
                 time.sleep(_RETRY_SECONDS)
+
+    def _work_on_this_run(self, requests: list[_Request]) -> None:
+        try:
+            self._work(requests)
+        except (StoreError, WentBack):
+            raise
+        except UnbrokenError:
+            self._ledger.read()  # What looks like damage may be a backup that has just taken the store's place.
+            raise
 
     def _work(self, requests: list[_Request]) -> None:
         if requests and self._ends_in_doubt(requests):

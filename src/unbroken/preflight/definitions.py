@@ -56,6 +56,8 @@ _NOT_IN_A_PASS = {f"__{name}__" for name in ("init", "post_init", "repr", "eq", 
 _NOT_IN_A_PASS |= {"extra_repr", "reset_parameters"}
 _MOST_OBJECTS, _DEEPEST, _FEW_NUMBERS = 5000, 20, 16
 _DAY, _DECIMAL = 86_400, re.compile(r"-?\d{0,3}\.\d+")
+_STEP_BACK = 600
+"""The seconds by which the system's clock may have been set back since the job read it."""
 BEFORE_THE_JOB = time.monotonic()
 _PLACE = re.compile(r"\[\d[^\]]*\]")
 """A position or a parameter's name within a label of `Reach`."""
@@ -307,7 +309,6 @@ class Holdings(_IndirectText):
         """Tensors and NumPy's arrays, by `id`."""
         self.words: set[str] = set()
         self.reads_variables, self._given = False, values_of_variables() if is_deeper else ()
-        self._began = BEFORE_THE_JOB if is_deeper else max(time.monotonic() - _DAY, 1)
         self.settings = self.hash()
         """Without what seems to name this host or this start."""
 
@@ -320,7 +321,7 @@ class Holdings(_IndirectText):
             self.arrays |= {id(one): one for one in (*value.parameters(recurse=False), *value.buffers(recurse=False))}
         elif isinstance(value, str | PurePath):
             self.words.add(str(value))
-        is_left_out = value is os.environ or _names_a_start(value, self._given, self._began)
+        is_left_out = value is os.environ or _names_a_start(value, self._given, self._is_deeper)
         return "" if is_left_out else super()._text(value, depth)
 
     def _function_parts(self, function: FunctionType) -> Iterator[Any]:
@@ -330,16 +331,23 @@ class Holdings(_IndirectText):
         return super()._function_parts(function)
 
 
-def _names_a_start(value: object, given: Container[str], began: float) -> bool:
+def is_an_uptime(value: float) -> bool:
+    """Whether it is a reading of the monotonic clock. Soon after a boot, that is near many a round constant."""
+    return BEFORE_THE_JOB < value <= time.monotonic() and round(value, 2) != value
+
+
+def _names_a_start(value: object, given: Container[str], is_deeper: bool) -> bool:
     """Whether it looks like a time, the id of the process that has loaded the job, or a name with one of those."""
     if isinstance(value, str):
         has_digits = sum(map(str.isdigit, value)) > 2 and not _DECIMAL.fullmatch(value)
         return (socket.gethostname() in value or has_digits) and value not in given
     if isinstance(value, bool) or not isinstance(value, int | float):
         return False
-    is_a_date = any((time.time() - _DAY) * unit < value <= time.time() * unit for unit in (1, 1e3, 1e6, 1e9))
-    is_an_uptime = len(repr(value)) > 10 and began < value <= time.monotonic()
-    return is_a_date or is_an_uptime or (isinstance(value, int) and value in (os.getpid(), os.getppid()))
+    now, uptime = time.time(), time.monotonic()
+    is_a_date = any((now - _DAY) * unit < value <= (now + _STEP_BACK) * unit for unit in (1, 1e3, 1e6, 1e9))
+    is_within_a_day = len(repr(value)) > 10 and max(uptime - _DAY, 1) < value <= uptime
+    is_a_reading = is_an_uptime(value) if is_deeper else is_within_a_day
+    return is_a_date or is_a_reading or (isinstance(value, int) and value in (os.getpid(), os.getppid()))
 
 
 @cache

@@ -12,7 +12,7 @@ from unbroken.checkpoint.ledger.entries import BASE_EVERY, LARGEST, Entry, entry
 from unbroken.checkpoint.ledger.state import Head, LedgerState
 from unbroken.checkpoint.store import NoRoom, Store, StoreError
 from unbroken.checkpoint.store.base import Data
-from unbroken.errors import Superseded, WentBack
+from unbroken.errors import Damaged, Superseded, WentBack
 
 Decide = Callable[[LedgerState], Sequence[Change]]
 
@@ -67,11 +67,14 @@ class Ledger:
     def read(self) -> LedgerState:
         """The present state. That takes two small requests if nothing has changed since the last call."""
         known, state = self._seen.head, self._seen.state
-        if state is None:
-            state = entries.read(self.store, with_history=True)
-        elif self.store.get(entry_path(state.head.number + 1), LARGEST) is not None:
-            self._require(known)  # Or the entry of another copy would be taken for damage.
-            state = entries.catch_up(self.store, state)
+        try:
+            if state is None:
+                state = entries.read(self.store, with_history=True)
+            elif self.store.get(entry_path(state.head.number + 1), LARGEST) is not None:
+                state = entries.catch_up(self.store, state)
+        except Damaged:
+            self._require(known)  # It may be no damage, but the entry of another copy.
+            raise
         self._require(known)  # Last, in case a backup has taken the store's place during the requests above.
         self._remember(state)
         if self._timeline is not None and state.timeline > self._timeline:

@@ -41,7 +41,7 @@ from unbroken.preflight.checks.single_graph import backward_in_graph, copies, fa
 from unbroken.preflight.checks.sketches import outputs_digest
 from unbroken.preflight.checks.unmade import Check, must_run
 from unbroken.preflight.checks.value_flow import Flow, Key, PassCode, attribute_key, eagerly
-from unbroken.preflight.definitions import BEFORE_THE_JOB, is_the_job_s
+from unbroken.preflight.definitions import is_an_uptime, is_the_job_s
 from unbroken.preflight.spot_checks.side_effects import is_library, items_of
 from unbroken.step_number import current_step, later_steps
 from unbroken.torch_private import backward_hooks
@@ -287,11 +287,7 @@ def _moves_unseen(value: object) -> bool:
 
 
 def is_a_recent_time(value: object) -> bool:
-    if type(value) is not float:
-        return False
-    # Soon after a boot, the monotonic clock is near many a constant. Those are round.
-    is_an_uptime = BEFORE_THE_JOB < value <= time.monotonic() and round(value, 6) != value
-    return is_an_uptime or 0 <= time.time() - value < _RECENT_SECONDS
+    return type(value) is float and (is_an_uptime(value) or 0 <= time.time() - value < _RECENT_SECONDS)
 
 
 def _name_of(key: Key) -> str:
