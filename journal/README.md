@@ -249,13 +249,11 @@ The [known issues](../README.md#known-issues) list each open bug. This is what t
 - **Independent testers found 26 bugs in 0.4.0, and 17 more in the first fixes,** of which 14 were new with those and 3 trained another model in silence. So each rule needs another tester. Two of the 14 are open, both refusals of sound jobs. **The pins, the rule on outside state and the checks of shards had one tester for 20 minutes, and nobody has tried any fix of those 17.**
 - **src/ has grown from 85,000 to 92,000 lines.** The rules deleted 2,900.
 - **One reproducer still exits 1, and we think that it is wrong.** It compares Gemma 4's added tokens within 3e-4, but transformers' own noise moves that loss by 5e-3. `test_added_tokens_train_as_in_transformers` takes its place, and needs an independent reader.
-- **[A fault test failed once](bugs/woken-host-once-did-not-rejoin.md), and its cause is unknown.** It is unchanged, so it can fail again.
-- **Another failure is unexplained too.** `test_a_variable_that_only_prints_or_sleeps_may_change` once had its resume refused for "other settings" of a layer, and has passed since. Its job holds the time and the id of its process, which `_names_a_start` recognises by guesses that 0.4.0 has too. A clock that steps back would defeat them.
 - **Two tests can still fail on a starved machine.** `test_no_survivor_runs_a_pass_twice` did at a load of 150 on 32 cores, where a new layout was rightly preferred to a repair. The tests of balancing, offloading and evictions keep the real clock. [A reader names three more](changed-tests.md#the-fixes-after-040).
 - **Three audits of the orders alone gave one finding that is unexplained.** With seed 7503, on S3, the run went on from step 290, which no worker held, with no `restored` event (P5). By reading, a cut-off coordinator undid a step from its own copy, which the checker does not model. Nobody has verified that, so run the seed again.
   Seed 7502 held every promise. In 7501 `stop` exited 1 without need, which is fixed in the simulation, but the seed has not run again.
 - **Not run on this code:** the older reproducers, `make simulate` as a whole, the storms, the whole audit, real hosts, and the timing of local-12 and llama-12 with all fixes.
-- **Leads, from reading:** held-out examples seem to get no pins. Moved data was once refused, with 0.4.0 too, since its examples carried absolute paths.
+- **Leads, from reading:** a layer's setting that equals the id of the job's process is left out of its hash, which can refuse a resume. Also, held-out examples seem to get no pins. Moved data was once refused, with 0.4.0 too, since its examples carried absolute paths.
   A host that died first in an outage of the store trusts its stale note of shown steps. An emergency commit does not look for gaps in the history. Clock skew can make a resume after `stop` exit 143.
   With sites, the whole model at times sat on one worker beside four spares. `_relies_on_one_rack` ignores the unnamed rack. `deploy/slurm.sh` restarts no task if `srun` itself exits 1. An unsaved table of 512 MiB costs 75 ms a step.
 

@@ -84,9 +84,10 @@ All were on one machine of 32 cores, while other work kept it busy, unless a row
 | d14d9341 | all, twice, with nothing else running | Passed, in 25 minutes here and in 22 on the CI server. |
 | 54487615 | all, for 13 minutes beside 16 busy processes and other work, at a load of up to 197 | 5 of 8,273 failed, in 32 minutes. Four came from a change to the planner, which we reverted. One [was a race](changed-tests.md#a-restore-that-depended-on-the-election), like the second below. |
 | 481213b5 | all, at a load of up to 150 | 11 of 8,681 failed, in 32 minutes. Ten were mended, and one was starved. |
-| 77f5fae7 | all, at a load of about 80 | 5 of 8,925 failed, in 25 minutes. Three were new bugs: a spot check that [excused an inexact data set](example-pins.md), a process that kept every cut layer that it had built, and an overflow. One was a private name. One is [unexplained](README.md#the-fixes-after-040). |
-| bda01376 | all, with nothing else running, and ended early | One [fault test failed, for an unknown cause](bugs/woken-host-once-did-not-rejoin.md). |
+| 77f5fae7 | all, at a load of about 80 | 5 of 8,925 failed, in 25 minutes. Three were new bugs: a spot check that [excused an inexact data set](example-pins.md), a process that kept every cut layer that it had built, and an overflow. One was a private name. One was [probably a clock's reading](bugs/short-clock-reading-is-a-setting.md). |
+| bda01376 | all, with nothing else running, and ended early | One [fault test failed](bugs/woken-host-once-did-not-rejoin.md). |
 | 1836fba4 | all, ended early | One of the two plain PyTorch ranks that write a checkpoint for `test_dcp.py` aborted, probably in Gloo's teardown. They now leave after a barrier. |
+| 4148adbd | all, twice, with nothing else running | Passed, in 25 minutes here and on the CI server. Of the shuffled orders, 503522 passed but for one test of the docs, 640217's quick tests passed, and 861211's simulation was ended at 72% without a failure. |
 
 So the process tests have passed three times running, but not yet beside 16 busy processes.
 

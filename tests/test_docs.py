@@ -56,7 +56,6 @@ OPEN_WITHOUT_A_TEST = {
     "served-examples-depend-on-the-past.md",
     "spot-checks-take-memory-beyond-the-plan.md",
     "unexplained-evictions-under-load.md",
-    "woken-host-once-did-not-rejoin.md",
 }
 """Each of these still owes an expected failure, and its entry says why it has none."""
 

@@ -589,13 +589,14 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [`replay` of a run on S3 died of a segmentation fault](replay-on-s3-crashes.md) | fixed |
 | [deploy/slurm.sh never restarted a task that got SIGTERM, or that found etcd away](slurm-gives-up-a-task-that-ends-alone.md) | fixed |
 | [A run that a tie had paused blamed the job when the coordinator's side was lost](successor-blames-the-job-for-a-tie.md) | fixed |
+| [A coordinator that woke in a backup took the ledger for damaged](woken-host-once-did-not-rejoin.md) | fixed |
 
 ## Broken promise
 
 | bug | status |
 |---|---|
 | [Four layers that only log or guard are refused](layers-that-only-log-are-refused.md) | **open** |
-| [A host that was frozen while a backup was put back once did not rejoin](woken-host-once-did-not-rejoin.md) | **open** |
+| [A resume was now and then refused for a time that its job held](short-clock-reading-is-a-setting.md) | fixed |
 | [Sound shards with a fixed pattern are refused, and their stored run then needs a fork](sound-shards-look-misread.md) | **open** |
 | [One key on S3 can make a whole folder unreadable](listing-fails-for-one-key.md) | **open** |
 | [A host that stalls briefly now and then changes the layout for ever](hiccups-keep-changing-the-layout.md) | **open** |

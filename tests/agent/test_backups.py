@@ -3,16 +3,19 @@
 import itertools
 import shutil
 import signal
+import threading
 from collections.abc import Iterator
 from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
+from queue import SimpleQueue
 
 import pytest
 
 from tests.agent.test_going_back import record_steps
 from tests.checkpoint.test_timelines import save
 from tests.simulation.store import Files
+from tests.simulation.test_findings import CoordinatorHarness
 from tests.support.checkpoint_runs import assert_exact, last, run, start, step_on
 from tests.support.harness import PATIENCE, Command
 from tests.support.servers import EtcdCluster, eventually
@@ -20,9 +23,12 @@ from unbroken.agent.joining.last_entry import Memory
 from unbroken.checkpoint import ledger
 from unbroken.checkpoint.ledger import FencedStore, Ledger
 from unbroken.checkpoint.ledger.changes import Launch
+from unbroken.checkpoint.ledger.entries import SNAPSHOT
 from unbroken.checkpoint.records.run import stored_run
 from unbroken.checkpoint.store import open_store
 from unbroken.comm.etcd import Etcd
+from unbroken.coordinator.effects import FindRival
+from unbroken.coordinator.storage_thread import StorageThread
 from unbroken.errors import Superseded
 from unbroken.observe.status import status
 
@@ -121,6 +127,29 @@ def test_a_backup_that_is_put_back_during_a_reading_is_not_taken_for_damage(
     with pytest.raises(Superseded):
         for _ in range(8):
             woken.read()
+
+
+def test_a_coordinator_that_wakes_in_a_backup_does_not_fail_the_run(monkeypatch: pytest.MonkeyPatch) -> None:
+    """It is frozen between the snapshot of the ledger and the entry that this names."""
+    save(store := Files(), 0, 20)
+    backup, get, outcomes = dict(store.data), store.get, SimpleQueue[object]()
+    Ledger(store).append(Launch("frozen", 0, "etcd"))
+
+    def get_and_freeze(path: str, *arguments: object) -> bytes | None:
+        found = get(path, *arguments)
+        store.data = backup if path == SNAPSHOT and is_due.is_set() else store.data
+        return found
+
+    is_due, machine = threading.Event(), CoordinatorHarness().machine
+    monkeypatch.setattr(store, "get", get_and_freeze)
+    monkeypatch.setattr(machine, "fail", outcomes.put)
+    monkeypatch.setattr(machine, "went_back", partial(outcomes.put, "starts again"))
+    storage = StorageThread(store, machine, lambda call: call(), "frozen")
+    assert storage.flush().wait(PATIENCE)
+    is_due.set()
+    storage.find_rival(FindRival(0))
+    assert outcomes.get(timeout=PATIENCE) == "starts again"
+    storage.close(PATIENCE)
 
 
 def test_a_copy_that_goes_back_with_the_same_etcd_is_refused(tmp_path: Path, etcd: Etcd) -> None:
