@@ -5,7 +5,7 @@ is the same for all layer states. So the result depends on nothing that `_start`
 """
 
 import copy
-from collections.abc import Callable, Hashable
+from collections.abc import Callable
 from functools import partial
 from types import CellType, FunctionType
 from typing import Any, NamedTuple
@@ -29,7 +29,7 @@ class _Replay(NamedTuple):
     """What its start names by `id`, which no other object may get."""
 
 
-_REPLAYS: WeakKeyDictionary[Calls, dict[Hashable, _Replay]] = WeakKeyDictionary()
+_REPLAYS: WeakKeyDictionary[Calls, dict[object, _Replay]] = WeakKeyDictionary()
 
 
 def replay(built: Built, state: StockState, calls: Calls, step: Callable[[int], None], steps: int) -> None:
@@ -59,12 +59,12 @@ def _settings(built: Built) -> list[dict[str, Any]]:
     return [{key: group[key] for key in group if key not in ("params", "param_names")} for group in built.groups()]
 
 
-def _start(built: Built, compared: list[object]) -> Hashable:
+def _start(built: Built, compared: list[object]) -> object:
     """Equal for two layer states only if their schedulers, with their functions and groups, are exactly alike."""
     schedulers, optimizers = built.all_schedulers(), built.all_optimizers()
     places = {id(one): place for place, one in enumerate((*schedulers, *optimizers))}
 
-    def key(value: Any) -> Hashable:
+    def key(value: Any) -> object:
         kind = type(value)
         if kind in SCALARS:
             return kind, repr(value)
