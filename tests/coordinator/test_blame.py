@@ -127,7 +127,7 @@ def test_a_frozen_worker_is_suspected_before_its_eviction_although_another_has_h
 ) -> None:
     membership = with_false_alarms(["shaky-0-0"] * hiccups, frozen)
     assert membership.unresponsive([frozen])
-    assert bool(membership.unresponsive(["shaky-0-0"])) == (hiccups == 2)
+    assert not membership.unresponsive(["shaky-0-0"])
 
 
 def test_false_alarms_on_many_hosts_make_the_coordinator_patient_with_all() -> None:
@@ -140,10 +140,12 @@ def report(worker: str, serial: int = 1) -> m.Report:
 
 
 def with_false_alarms(workers: list[str], silent: str) -> Membership:
+    """Each stall takes 3 s, and all fall into one step."""
     membership = Membership(_DEADLINE)
+    membership.patience.steps.begin(1, membership.now)
     for serial, worker in enumerate(workers, 1):
-        membership.now += 3
         membership.hear(report(worker, 2 * serial), needed=False)
+        membership.now += 3
         membership.suspect(worker)
         membership.hear(report(worker, 2 * serial + 1), needed=False)
     membership.hear(report(silent), needed=False)

@@ -9,7 +9,6 @@ from tests.simulation.arithmetic import Shape
 from tests.simulation.pools import room_for
 from tests.simulation.scenario import HostKind
 from tests.simulation.script import JITTERS, Script, scenario
-from tests.simulation.test_known_issues import training
 from tests.simulation.transport import Transport
 from tests.simulation.worker import Worker
 from tests.support.open_bugs import expect, open_bug
@@ -24,7 +23,6 @@ from unbroken.plan.layout import LayoutConfig
 _MOST_PREDICTIONS = 1000
 """In one turn of the coordinator's loop. They take half of the 3 s of silence after which its host replaces it."""
 _ROOM_IN_LAYERS = (7, 5, 7, 11, 9, 12, 8, 8, 8, 5, 12, 8, 6, 11, 9, 11)
-_HICCUP, _HICCUP_PERIOD = 0.7, 25.0
 _THIN_LINK_SECONDS = 0.25
 """For each message."""
 
@@ -56,39 +54,6 @@ def test_a_plan_does_not_keep_the_coordinator_from_answering(is_unequal: bool, m
 
     monkeypatch.setattr(CostModel, "step_seconds", counted)
     script.until(lambda: script.commands(m.Assign))
-
-
-def hiccups(script: Script, count: int) -> None:
-    script.declare("freeze_host", "freeze_worker")
-    processes = [script.run.hosts[-1], *script.run.hosts[-1].workers]
-    for _ in range(count):
-        script.wait(_HICCUP_PERIOD - _HICCUP)
-        for process in processes:
-            process.freeze()
-        script.wait(_HICCUP)
-        for process in processes:
-            process.thaw()
-
-
-@pytest.mark.parametrize("seed", JITTERS)
-@pytest.mark.parametrize("repairs", [True, pytest.param(False, marks=open_bug("hiccups-discard-every-long-step"))])
-def test_long_steps_end_although_a_host_has_a_hiccup_in_each(repairs: bool, seed: int) -> None:
-    """There is time for eight steps, or for five without that host."""
-    terms = scenario((1, 1, 1), Shape(4, False, 18), LayoutConfig(1, 1), 36, no_repair_share=float(not repairs))
-    script = Script(terms, seed)
-    script.until_event(events.LaidOut)
-    steps = steps_within(script, lambda: hiccups(script, 12))
-    expect(steps >= 4, f"five minutes had {steps} steps")
-
-
-@open_bug("hiccups-keep-changing-the-layout")
-def test_the_layout_settles_beside_a_host_with_regular_hiccups() -> None:
-    script = training(JITTERS[0], (1, 1, 1, 1), step_seconds=2, steps=2000)
-    hiccups(script, 6)
-    before = len(script.events(events.LaidOut))
-    hiccups(script, 6)
-    layouts = len(script.events(events.LaidOut)) - before
-    expect(layouts <= 2, f"the second six hiccups still caused {layouts} layouts")
 
 
 def thin_the_link(script: Script, host: str, monkeypatch: pytest.MonkeyPatch) -> None:

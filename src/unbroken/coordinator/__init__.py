@@ -8,6 +8,7 @@
     stopping.py       a stop that was asked for; ending.py has the run's last event
     orders.py         `unbroken save`, `stop` and `drain`
     membership.py     which workers are alive (the states are in liveness.py); rendezvous.py waits for them at a start
+    patience.py       how soon a silent worker is suspected; stalls.py leaves out one that keeps stalling
     sightings.py      when each worker was last seen; watchers.py replicates that to the hosts
     mandate.py        whether a coordinator that misses most workers may report them, or must make way
     admission.py      when newcomers join; catch_up.py brings their state up to date

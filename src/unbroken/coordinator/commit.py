@@ -53,12 +53,13 @@ from unbroken.coordinator.membership import Membership
 from unbroken.coordinator.next_action import Action, Situation, next_action
 from unbroken.coordinator.non_finite import Confirm
 from unbroken.coordinator.open_checks import OpenCheckTracker
+from unbroken.coordinator.patience import StepTimer
 from unbroken.coordinator.phases import Phase
 from unbroken.coordinator.recovery import Agreement, Recovery, agree
 from unbroken.coordinator.rendezvous import Rendezvous
 from unbroken.coordinator.repair import moves_nobody
 from unbroken.coordinator.round import Round
-from unbroken.coordinator.step_log import StepLog, StepTimer
+from unbroken.coordinator.step_log import StepLog
 from unbroken.coordinator.stopping import Stop
 from unbroken.coordinator.votes import Rescale, Retry, VoteCounter
 from unbroken.coordinator.witnesses import NEEDS_TWO_MACHINES, has_stage_on_one_machine
@@ -100,7 +101,10 @@ class CommitProtocol:
     step_started_at: float = 0.0
     """When the current attempt at a step began."""
     _last_good_step: LastGoodStep = field(default_factory=LastGoodStep)
-    _step_timer: StepTimer = field(default_factory=StepTimer)
+
+    @property
+    def _step_timer(self) -> StepTimer:
+        return self.membership.patience.steps
 
     def advance(self) -> None:
         """Starts the next round, if every member has answered this one."""

@@ -5,16 +5,16 @@ outlive this coordinator, it keeps in the table of sightings.py.
 """
 
 import math
-import statistics
 from collections import Counter
 from collections.abc import Callable, Collection, Container, Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass, field
 from itertools import takewhile
 from typing import Any
 
-from unbroken.comm.messages import Charge, Pulse, Report, Sightings, StateHashes, host_of, slot_of
+from unbroken.comm.messages import Charge, Pulse, Report, Sightings, StateHashes, host_of
 from unbroken.comm.timings import heartbeat, hold, timeout_scale
 from unbroken.coordinator.liveness import SILENCES, Eviction, EvictionLog, Liveness, LivenessTable, Reason
+from unbroken.coordinator.patience import Patience
 from unbroken.coordinator.sightings import UNSEEN, Attention, SightingTable
 from unbroken.events import Evicted
 
@@ -35,8 +35,8 @@ _RELAY_SWITCH = 0.12
 """How long a worker takes to switch to another relay when its own has died."""
 _ANY_ROUTE = 0.6
 """How long it takes to connect directly, if its other relays are silent too."""
-_ALARM_MEMORY, _EVICTION_MEMORY = 12, 60
-"""How long a false suspicion makes the coordinator more patient, and how long an eviction counts against a worker."""
+_GAP_MEMORY, _EVICTION_MEMORY = 12, 60
+"""How long a gap in its reports, and an eviction, count against a worker."""
 _FIRST_BACKOFF, _MAX_BACKOFF = 0.04, 12
 _JUST_NOW = 0.002
 _ABSENCE = 3
@@ -49,7 +49,6 @@ _MAX_RESTARTS = 3
 _MISSED_HEARTBEATS, _MIN_PATIENCE_SECONDS = 3.5, 0.3
 _MANY_STUTTERERS, _STUTTER_MEMORY = 3, 2
 """If so many hosts are late within so many deadlines, the cluster is overloaded, and a false alarm would follow."""
-_WORKERS_PER_WEIGHT = 32
 _SPANS = 8
 _RECALLS = 3
 """So often a worker is recalled with no step in between. Then it would cost more time than its state saves."""
@@ -85,19 +84,11 @@ class _Record:
     """While it has not taken its command: `heard_at` as it was before that. No stall resets this."""
     obeyed_at: float = math.inf
     """What `lagging_since` becomes if its latest report turns out to lag."""
+    stale_since: float = math.inf
+    """While its reports show that it misses the replies, as the first after a stall does: `heard_at` before that."""
     relay_died_at: float = math.inf
     calm_until: float = -math.inf
     """Until this `Membership.elapsed` the worker is *calm*: it is active, has no complaint, and no timeout is near."""
-
-
-def _alarm_counter(alarms: Sequence[str]) -> Callable[[str], int]:
-    """How many false alarms count for a worker. Those of the shakiest host, or worker, say nothing about the others."""
-    if not alarms:
-        return lambda _: 0
-    host = statistics.mode(map(host_of, alarms))
-    slot = statistics.mode(slot_of(worker) for worker in alarms if host_of(worker) == host)
-    elsewhere, others = sum(host_of(w) != host for w in alarms), sum(slot_of(w) != slot for w in alarms)
-    return lambda worker: len(alarms) if slot_of(worker) == slot else others if host_of(worker) == host else elsewhere
 
 
 class Membership:
@@ -123,15 +114,13 @@ class Membership:
         """Hosts that must exit, with the message for each. None of their workers is heard again."""
         self.awaited: dict[str, float] = {}
         """A previous coordinator's workers that have not reported yet, each with `elapsed` when the wait began."""
-        self._deadline = deadline
+        self._deadline, self.patience = deadline, Patience(deadline)
         self.world_size = 0
         self._living: dict[str, tuple[Mapping[str, float], float]] = {}
         """By host: its last `Pulse.silences`, and when they came."""
         self._records: dict[str, _Record] = {}
         self._scanned, self._scanned_at = dict[str, _Record](), math.nan
         """The last result of `_troubled`, and when it held. Some of those workers may have become calm since."""
-        self._false_alarms: list[tuple[float, str]] = []
-        """When a suspected worker came back, and its id."""
         self._stuttered_at: dict[str, float] = {}
         """By host of a large run: when one of its workers was last heard after nearly being suspected."""
         self._lost_at: dict[str, float] = {}
@@ -168,6 +157,7 @@ class Membership:
     def world_size(self, workers: int) -> None:
         self._world_size = workers
         self._reply_seconds = self._reply_interval()
+        self.patience.least = self.min_patience()
         self._calm_seconds = min(self.min_patience(), 2 * self._reply_seconds)
 
     @property
@@ -209,6 +199,7 @@ class Membership:
         if record.eviction or self.now - record.heard_at > _GAP * self._deadline:
             record.in_touch_since = self.now
         gap = self.now - max(record.heard_at, self.resumed_at)
+        silent_since, record.stale_since = min(record.stale_since, record.heard_at), math.inf
         if self.is_large_run and not stale and self._calm_seconds < gap < 2 * self.min_patience():
             self._stuttered_at[host_of(worker)] = self.now
         if self.elapsed - record.arrived_at > _GAP * self._deadline:
@@ -231,10 +222,13 @@ class Membership:
             record.seen_at = self.elapsed
             self.sightings.date(worker, 0)
             self.liveness.move(worker, Liveness.ACTIVE, self.now)
-        elif worker in self.suspected and not stale:
-            self.liveness.move(worker, Liveness.ACTIVE, self.now)
-            if not self._false_alarms or self.now - self._false_alarms[-1][0] > _HEARTBEAT * self._deadline:
-                self._false_alarms.append((self.now, worker))  # A whole rack that returns together counts once.
+        elif stale:
+            record.stale_since = silent_since
+        else:
+            silence = self.now - max(silent_since, self.resumed_at)
+            self.patience.hear(worker, silence, worker in self.suspected, self.now)
+            if worker in self.suspected:
+                self.liveness.move(worker, Liveness.ACTIVE, self.now)
         self.live[worker] = report
         if len(self.live) > self.world_size:
             self.world_size = len(self.live)
@@ -426,22 +420,16 @@ class Membership:
         return max(_MISSED_HEARTBEATS * heartbeat(self._deadline, self.world_size), _MIN_PATIENCE_SECONDS)
 
     def unresponsive(self, workers: Iterable[str]) -> set[str]:
-        """The `workers` that have missed a few heartbeats. If false alarms are common, it takes more heartbeats."""
-        # A false alarm costs a large run more, and more of its hosts can raise one.
-        weight = max(timeout_scale(self.world_size), min(self.world_size / _WORKERS_PER_WEIGHT, 3))
-        since = self.now - weight * _ALARM_MEMORY * self._deadline
-        self._false_alarms = [alarm for alarm in self._false_alarms if alarm[0] > since]
-        alarms, least = _alarm_counter([worker for _, worker in self._false_alarms]), self.min_patience()
+        """The `workers` that have missed a few heartbeats. After false alarms it takes more: see patience.py."""
         since = self.now - _STUTTER_MEMORY * self._deadline
         self._stuttered_at = {host: time for host, time in self._stuttered_at.items() if time > since}
-        if len(self._stuttered_at) >= _MANY_STUTTERERS and not self._false_alarms:
-            least *= 2
+        least = self.min_patience() * (2 if len(self._stuttered_at) >= _MANY_STUTTERERS else 1)
         return {
             worker
             for worker in set(self._troubled()).intersection(workers)
             if (
                 (silence := self.now - max((record := self._records[worker]).heard_at, self.resumed_at)) > least
-                and silence > least * 2 ** min(weight * alarms(worker) // 3, 8)
+                and silence > self.patience.seconds(worker, silent_since=self.now - silence)
             )
             or max(record.relay_died_at, self.resumed_at) < self.now - _RELAY_SWITCH * self._deadline
         }
@@ -663,7 +651,7 @@ class Membership:
 
     def was_lately_silent(self, worker: str) -> bool:
         record = self._records[worker]
-        return bool(record.earlier_spans) and self.elapsed - record.back_at < _ALARM_MEMORY * self._deadline
+        return bool(record.earlier_spans) and self.elapsed - record.back_at < _GAP_MEMORY * self._deadline
 
     def is_dead(self, worker: str) -> bool:
         """Whether its host has said so. A closed connection proves nothing, since a firewall can close one too."""

@@ -11,7 +11,8 @@ from unbroken.comm.messages import HostHeartbeat, host_of
 from unbroken.coordinator.membership import Membership
 
 # Durations, as multiples of --deadline.
-_WINDOW, _REVIEW = 6, 0.2
+_SHORTEST_WINDOW, _REVIEW = 6, 0.2
+"""Stalls are summed over a whole step if that is longer, since leaving a worker out can cost the step."""
 _HOST_GAP, _HOST_GAP_IF_RELAYED = 0.15, 0.45
 """A relay passes on only every third heartbeat in full."""
 
@@ -47,10 +48,11 @@ class Stalls:
 
     def review(self) -> set[str]:
         """Updates `workers`, and returns the new ones."""
-        now, live, window = self._membership.now, self._membership.live, _WINDOW * self._deadline
+        now, live = self._membership.now, self._membership.live
         if now - self._reviewed_at < _REVIEW * self._deadline:
             return set()
         self._reviewed_at = now
+        window = max(_SHORTEST_WINDOW * self._deadline, self._membership.patience.steps.at_stake(now))
         self._forget(before=now - window)
         shares = {worker: sum(seconds for _, seconds in gaps) / window for worker, gaps in self._gaps.items()}
         usual = statistics.median_low(shares.get(worker, 0.0) for worker in live) if shares else 0.0

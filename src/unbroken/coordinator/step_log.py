@@ -25,25 +25,6 @@ _BACKLOG_AT_ONCE = 5000
 """How many old steps it hands to the store's thread in one turn of its loop."""
 
 
-class StepTimer:
-    """Times a step for its event, from its first attempt to its decision. A pause or a restore starts that anew."""
-
-    def __init__(self) -> None:
-        self._step, self._began_at = 0, 0.0
-
-    def begin(self, step: int, now: float) -> None:
-        """Call for each attempt."""
-        if step != self._step:
-            self._step, self._began_at = step, now
-
-    def end(self, now: float) -> float:
-        self.reset()
-        return now - self._began_at
-
-    def reset(self) -> None:
-        self._step = 0
-
-
 class StepLog:
     """A step is decided, then reported as an event once the replicas' hashes agree, then recorded in the store."""
 
