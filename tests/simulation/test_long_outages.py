@@ -24,7 +24,6 @@ RECENT, PIECE = 2, 3
 def short_messages(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(unrecorded_steps, "RECENT", RECENT)
     monkeypatch.setattr(unrecorded_steps, "PIECE", PIECE)
-    monkeypatch.setattr(step_log, "PIECE", PIECE)
     monkeypatch.setattr(step_log, "_BACKLOG_AT_ONCE", 4)
 
 

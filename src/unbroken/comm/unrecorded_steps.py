@@ -4,14 +4,33 @@ They pile up for as long as the store is away, so no message has them all, and n
 inventories carry the newest few. coordinator/backfill.py passes the others on in pieces.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+from typing import TypeVar
 
-from unbroken.events import Stepped
+import msgspec
+
+from unbroken.events import Event, Stepped
+
+E = TypeVar("E", bound=Event)
 
 RECENT, PIECE = 32, 256
 """The most steps in a message that every worker gets or sends, and in one between the coordinator and one worker."""
-_RECENT_PIN_BYTES, _LEAST_RECENT = 64 << 10, 2
-"""The first kind has fewer steps if they have many pins, as in the first epoch of a large batch."""
+RECENT_BYTES, PIECE_BYTES = 64 << 10, 4 << 20
+"""The same in bytes. Pins and metrics can make events large, and sockets.py drops a message that is too long."""
+_FEWEST = 2
+
+
+def first_within(events: Sequence[E], size: int) -> tuple[E, ...]:
+    """As many of the first `events` as fit in `size` bytes, but at least `_FEWEST`."""
+    for count, event in enumerate(events):
+        size -= len(msgspec.msgpack.encode(event))
+        if size < 0 and count >= _FEWEST:
+            return tuple(events[:count])
+    return tuple(events)
+
+
+def last_within(events: Sequence[E], size: int) -> tuple[E, ...]:
+    return first_within(events[::-1], size)[::-1]
 
 
 class UnrecordedSteps:
@@ -36,13 +55,10 @@ class UnrecordedSteps:
         return tuple(self._events[step] for step in steps if step in self._events)
 
     def recent(self) -> tuple[Stepped, ...]:
-        steps = self.between(self.last - RECENT, self.last)
-        while len(steps) > _LEAST_RECENT and sum(len(event.packed_pins) for event in steps) > _RECENT_PIN_BYTES:
-            steps = steps[1:]
-        return steps
+        return last_within(self.between(self.last - RECENT, self.last), RECENT_BYTES)
 
     def piece_up_to(self, step: int) -> tuple[Stepped, ...]:
-        return self.between(step - PIECE, step)
+        return last_within(self.between(step - PIECE, step), PIECE_BYTES)
 
     def highest_missing(self, saved: int) -> int:
         """0 if none is. The history has every step that is `saved`."""

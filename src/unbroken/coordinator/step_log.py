@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from unbroken.checkpoint.records.results import RecordedResults
 from unbroken.comm.messages import Decision, Inventory, KeepEvery, RecentHistory, SequenceNumber, StateHashes
-from unbroken.comm.unrecorded_steps import PIECE, UnrecordedSteps
+from unbroken.comm.unrecorded_steps import PIECE_BYTES, UnrecordedSteps, first_within
 from unbroken.data.pins import add_pins, pack_pins, unpack_pins
 from unbroken.errors import Refused
 from unbroken.events import LoneSteps, Pins, Stepped
@@ -138,7 +138,9 @@ class StepLog:
         The run is about to go on from `step`. The hosts have long seen these, so only the history needs them.
         """
         first = max(self._agreed, self._unrecorded.recorded, self._unrecorded.highest_missing(0))
-        backlog = self._unrecorded.between(self._agreed, min(first + _BACKLOG_AT_ONCE, step - PIECE))
+        last = min((event.step for event in self._unrecorded.piece_up_to(step)), default=step) - 1
+        oldest = self._unrecorded.between(self._agreed, min(first + _BACKLOG_AT_ONCE, last))
+        backlog = first_within(oldest, PIECE_BYTES)
         self._take_as_agreed(backlog)
         return list(backlog)
 

@@ -9,10 +9,12 @@ from msgspec.structs import replace
 
 from unbroken.comm.messages import EventBatch, HostHeartbeat, Leave, Rank, SequenceNumber, Watch
 from unbroken.comm.timings import timeout_scale
+from unbroken.comm.unrecorded_steps import last_within
 from unbroken.coordinator.relays import Relays
 from unbroken.events import Event, Stepped
 
-_BACKLOG = 2000
+_BACKLOG, _MISSED_BYTES = 2000, 16 << 20
+"""The most events that are repeated for a host, and their size. Only the history has the earlier ones."""
 _FORGET_AFTER, _ALL_FOUND = 2, 12
 """Deadlines after which a silent host is forgotten, and after which every host has found a new coordinator."""
 _END_WAIT, _END_WAIT_WITH_RELAYS = 0.5, 0.8
@@ -128,6 +130,8 @@ class Subscribers:
             oldest = self._count - len(self._backlog)
             start = max(heartbeat.seen.number if heartbeat.seen.generation == self._generation else 0, oldest)
             missed = tuple(islice(self._backlog, start - oldest, None)) if start < self._count else ()
+            fitting = last_within(missed, _MISSED_BYTES)
+            start, missed = start + len(missed) - len(fitting), fitting
         table = self._relays.table if heartbeat.ways != self._relays.table.edition else None
         start_relay = heartbeat.relay == "" and heartbeat.host in self._relays.appointed
         after = SequenceNumber(self._generation, start)
