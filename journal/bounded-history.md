@@ -27,4 +27,4 @@ A new coordinator fetches from one worker before it goes on, and gives the old s
 | 400 seeds of the simulation, with 1 step for 32 and 2 for 256 | No violation |
 
 Each worker's memory still grows with the outage, by one event a step. A hundred newcomers at once each get the whole backlog from the coordinator, which was not measured.
-A reader pointed out that a learner which has yet to get its pieces could commit an emergency checkpoint, and leave a gap. That needs a stop within those moments, and has not been seen.
+Two later fixes bound the pieces [by their bytes](bugs/large-events-outgrow-a-message.md), and keep a newcomer from [leaving a gap](bugs/newcomer-s-stop-leaves-a-gap.md).

@@ -7,7 +7,9 @@ import pytest
 from tests.simulation.arithmetic import Shape
 from tests.simulation.run import simulate
 from tests.simulation.script import JITTERS, Script, scenario
+from tests.simulation.world import DEADLINE
 from unbroken import events
+from unbroken.checkpoint import catalog
 from unbroken.comm import messages as m
 from unbroken.comm import unrecorded_steps
 from unbroken.comm.settings import Cadence
@@ -16,6 +18,7 @@ from unbroken.coordinator import step_log
 from unbroken.coordinator.coordinator import Coordinator
 from unbroken.coordinator.effects import Send
 from unbroken.plan.layout import LayoutConfig
+from unbroken.worker.protocol import WorkerProtocol
 
 RECENT, PIECE = 2, 3
 
@@ -79,3 +82,31 @@ def test_the_highest_missing_step_is_found_without_a_search() -> None:
     add(10**9 + 3, 10**9 + 4)
     steps.forget_up_to(10**9 + 2)
     assert steps.highest_missing(saved=0) == 0 and len(steps.all()) == 3
+
+
+@pytest.mark.parametrize("seed", JITTERS)
+@pytest.mark.parametrize("others_survive", [True, False])
+def test_a_newcomer_that_lacks_old_steps_commits_a_stop_only_if_nobody_else_does(
+    seed: int, others_survive: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    script = Script(scenario((0, 1), Shape(4, False, 4), LayoutConfig(1, 1), cadence=Cadence(1000), steps=90), seed)
+    script.declare("kill_coordinator", "kill_host", "store_outage", "partition", "leave", "join")
+    script.until_event(events.Stepped, step=2)
+    heal = script.cut(["h0", "h1", "h2"], ["store"])
+    script.until_event(events.Stepped, step=15)
+    monkeypatch.setattr(WorkerProtocol, "backfill", lambda *_: None)
+    script.run.add_host(1)
+    script.until(lambda: len(script.commands(m.Assign)[-1].layout.workers) == 2)
+    old, new = script.run.workers.values()
+    script.until(lambda: new.trainer.replica.state_hashes == old.trainer.replica.state_hashes)
+    step = old.trainer.replica.state_hashes.step
+    script.cut(["etcd"], ["h0", "h1", "h2"])
+    script.leader.kill()
+    heal()
+    if not others_survive:
+        script.run.hosts[1].kill()
+        monkeypatch.setattr(script.run.checks, "_check_history", lambda _: None)
+    new.leave()
+    script.wait(4 * DEADLINE)
+    assert catalog.saved_steps(script.run.storage.files) == [step]
+    script.run.checks._check_history(step)

@@ -784,7 +784,8 @@ class CommitProtocol:
     def evict_awaited(self) -> None:
         """Evicts the previous coordinator's workers that are dead or out of time, and reports withheld evictions."""
         membership, known = self.membership, len(self.membership.evictions.announced)
-        membership.give_up(filter(membership.is_dead, membership.awaited), Eviction(Reason.RESTARTED))
+        if self.recovery.restore.has_answered:  # The run may have finished, and dismissed them.
+            membership.give_up(filter(membership.is_dead, membership.awaited), Eviction(Reason.RESTARTED))
         membership.give_up(self.rendezvous.overdue(), Eviction(Reason.NEVER_REPORTED))
         membership.evictions.release(self.rendezvous.may_be_arriving)
         if len(membership.evictions.announced) > known and isinstance(self.round.command, m.Work):

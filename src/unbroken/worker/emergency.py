@@ -63,6 +63,8 @@ class _Effort:
     state: m.StateHashes
     write_at: float
     """When it may write, or write again."""
+    last_resort_at: float
+    """When it commits although that leaves a gap in the history, since no worker that knows all steps has done so."""
     copy: Copy | None = None
     """What it writes in place of the live `state`."""
     shards: frozenset[m.ShardId] | None = None
@@ -247,6 +249,8 @@ class EmergencyWriter:
         contributions = checkpoints.contributions(ledger, step)
         effort.contributors = frozenset(one.testimony.worker for one in contributions)
         if manifest := checkpoints.assemble(step, contributions):
+            if held.lacks_steps and self._system.monotonic() < effort.last_resort_at:
+                return True
             try:
                 checkpoints.commit(manifest, [one.testimony for one in contributions], held.history, time.time())
                 return checkpoints.ledger.last_read != ledger  # A clean-up may have aborted some shards.
@@ -265,7 +269,8 @@ class EmergencyWriter:
         if last and last.state == own.state and last.copy is copy:
             return last
         turn = _writers_in_turn(held).index(own.worker) // _WRITERS
-        return _Effort(own.state, self._system.monotonic() + turn * _RESERVES * self._timeout, copy)
+        now, wait = self._system.monotonic(), _RESERVES * self._timeout
+        return _Effort(own.state, now + turn * wait, now + (turn + 1) * wait, copy)
 
     def _confirm(self, checkpoints: EmergencyCheckpoints, state: m.StateHashes) -> None:
         """The ledger has a checkpoint of this state or a later one. It is reported once its entry is durable."""

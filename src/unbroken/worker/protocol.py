@@ -128,6 +128,8 @@ class HeldState:
     prepared: m.SequenceNumber | None
     history: m.RecentHistory
     layout: Layout | None
+    lacks_steps: bool = False
+    """Whether `history` has a gap, as a newcomer's has until coordinator/backfill.py has filled it."""
 
 
 def _is_as_promised(task: Task, begun: Task) -> bool:
@@ -299,7 +301,8 @@ class WorkerProtocol:
         witnesses = self._witnesses if self._unconfirmed else {}
         may_be_dropped = isinstance(task, Load | CatchUp) and self._answer is None  # Its witness is forgotten already.
         testimony = m.Testimony(self._peer.id, state, decision, witnesses, self._is_vetted and not may_be_dropped)
-        return HeldState(testimony, self.seq, self._prepared, self._history(self._steps.all()), self.layout)
+        history, lacks_steps = self._history(self._steps.all()), self._steps.highest_missing(self._saved) > 0
+        return HeldState(testimony, self.seq, self._prepared, history, self.layout, lacks_steps)
 
     def take_decision(self, decision: m.Decision, history: m.RecentHistory) -> list[Task]:
         """For a decision that another worker has left in the store. This worker then needs a quiesce to go on."""
