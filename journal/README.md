@@ -69,6 +69,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [cost-of-a-fault.md](cost-of-a-fault.md) | A fault's aftermath cost more than its repair. Newcomers now join within a step, and nobody waits for another's load. |
 | [failure-detection.md](failure-detection.md) | Telling dead, stuck and cut-off workers from slow ones. |
 | [call-timeout.md](call-timeout.md) | A call into the user's code may outlast the deadline, and a hang is still noticed. |
+| [patience.md](patience.md) | A suspicion is weighed against the work that it discards. |
 | [retries.md](retries.md) | Telling a transient error in the user's code from a bad host and from a bug. |
 | [rendezvous.md](rendezvous.md) | Electing a coordinator through etcd, without making any step wait for etcd. |
 | [launches.md](launches.md) | A host joins the live cluster by a proof that it shares the store, or else launches anew and fences the last. |
@@ -254,7 +255,7 @@ The [known issues](../README.md#known-issues) list each open bug. This is what t
   Seed 7502 held every promise. In 7501 `stop` exited 1 without need, which is fixed in the simulation, but the seed has not run again.
 - **Not run on this code:** the older reproducers, `make simulate` as a whole, the storms, the whole audit, real hosts, and the timing of local-12 and llama-12 with all fixes.
 - **Leads, from reading:** a layer's setting that equals the id of the job's process is left out of its hash, which can refuse a resume. Also, held-out examples seem to get no pins. Moved data was once refused, with 0.4.0 too, since its examples carried absolute paths.
-  A host that died first in an outage of the store trusts its stale note of shown steps. An emergency commit does not look for gaps in the history. Clock skew can make a resume after `stop` exit 143.
+  A host that died first in an outage of the store trusts its stale note of shown steps. Clock skew can make a resume after `stop` exit 143.
   With sites, the whole model at times sat on one worker beside four spares. `_relies_on_one_rack` ignores the unnamed rack. `deploy/slurm.sh` restarts no task if `srun` itself exits 1. An unsaved table of 512 MiB costs 75 ms a step.
 
 ### Speed, and older questions
@@ -291,7 +292,6 @@ Faults:
 - **Neither `make simulate` nor `make storm` passes, or has run whole** ([last-long-runs.md](last-long-runs.md)). Of 45,855 seeds, five still fail, which all pass at `bbf2f81a`. Ten pass only under [a weaker check of spares](changed-tests.md), and none with 100 workers ran. Of 21 storms, nine failed on evictions, three of the four on the final code among them. Next: keep [a woken coordinator from repeating an eviction](bugs/woken-coordinator-repeats-an-eviction.md), and run the storm on an idle machine, at `bbf2f81a` too.
 - **Late evictions in `unbroken chaos` are unexplained** while all hosts of a layout are lost or frozen.
 - **The simulation never lends sums in shared memory,** and few of its seeds spare a slow member of an all-reduce.
-- **A host that keeps stalling for half a second still causes a few layouts every three minutes,** since false alarms are then forgotten. On 120 hosts, 18 stalls gave 9 layouts. A rule that remembers gave 6, and no clear gain in speed ([the-calm-step.md](the-calm-step.md#hosts-that-stall)).
 - **`make rehearse`, the cluster's audit on one machine, has not passed as a whole.** It has had too few cores for its time limits, and four of its checks each misjudge one case ([one-audit-harness.md](one-audit-harness.md)).
 - **One eviction is unexplained.** In a storm on 64 hosts, a worker that may have been healthy was evicted, and we have not examined why ([cluster-64.md](cluster-64.md#notes-on-the-runs-at-582e738)).
 - **A coordinator that gets too little processor time keeps the leadership,** even when another host is idle ([relays.md](relays.md#on-a-real-network)). Only above 250 workers does one on a worker's host hand over to a spare.

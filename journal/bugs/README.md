@@ -467,7 +467,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [After a restore, a few unrelated flipped bits end a sound run](flips-in-repeated-steps-blame-the-job.md) | **open** |
 | [A plan for many unequal hosts takes so long that every coordinator is replaced](planning-deposes-every-coordinator.md) | **open** |
 | [In a split of a large run, the sides depose each other again and again](split-halves-depose-each-other.md) | **open** |
-| [Without repairs, a host's short stalls keep a long step from ever ending](hiccups-discard-every-long-step.md) | **open** |
+| [Without repairs, a host's short stalls keep a long step from ever ending](hiccups-discard-every-long-step.md) | fixed |
 | [Spot checks take memory that no plan counts](spot-checks-take-memory-beyond-the-plan.md) | **open** |
 | [One flipped bit hung `--checks all`, evicted a sound learner, or was reported twice](flips-are-blamed-twice-or-hang.md) | fixed |
 | [A stop beside a frozen host is not recorded as a stop](stop-beside-a-frozen-host-looks-dead.md) | fixed |
@@ -599,7 +599,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A resume was now and then refused for a time that its job held](short-clock-reading-is-a-setting.md) | fixed |
 | [Sound shards with a fixed pattern are refused, and their stored run then needs a fork](sound-shards-look-misread.md) | **open** |
 | [One key on S3 can make a whole folder unreadable](listing-fails-for-one-key.md) | **open** |
-| [A host that stalls briefly now and then changes the layout for ever](hiccups-keep-changing-the-layout.md) | **open** |
+| [A host that stalls briefly now and then changes the layout for ever](hiccups-keep-changing-the-layout.md) | fixed |
 | [One host's thin link holds the whole run to its speed](thin-link-holds-the-run-to-its-speed.md) | **open** |
 | [The loss of all relays at once evicts healthy workers](loss-of-all-relays-evicts-healthy-workers.md) | **open** |
 | [A coordinator that gets too little of a core keeps the lead beside an idle host](starved-coordinator-keeps-the-lead.md) | **open** |
@@ -627,6 +627,8 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [Hosts that started one after another all connected to the coordinator](trickling-crowd-is-not-seen.md) | fixed |
 | [A run went back to step 0 without a `restored` event](return-to-step-0-is-not-reported.md) | fixed |
 | [After a long outage of the store, one crash stopped the run](messages-grow-with-an-outage.md) | fixed |
+| [With thousands of metrics, a piece of the history outgrew the largest message](large-events-outgrow-a-message.md) | fixed |
+| [A newcomer's emergency checkpoint could leave a gap in the history](newcomer-s-stop-leaves-a-gap.md) | fixed |
 | [Live hosts wrote their evidence into a backup that was put back](old-hosts-write-evidence-into-a-backup.md) | fixed |
 | [`unbroken stop` missed a host that was starting, frozen or cut off](stop-misses-a-starting-host.md) | fixed |
 | [Gemma 3 and ModernBERT, as a `model`, stop at the first batch with padding](late-padding-stops-a-module.md) | fixed |
@@ -649,7 +651,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [After two hangs that ended by themselves, a third in the same call is noticed late](third-hang-is-noticed-late.md) | **cannot be fixed** |
 | [A coordinator that was behind with its messages delayed a stop by two deadlines](backlog-delays-a-stop.md) | fixed |
 | [A dead worker's eviction was shown twice after a failover](newer-layout-redates-an-eviction.md) | fixed |
-| [A host that wakes as the run ends can report a dismissed worker as evicted](late-winner-evicts-a-dismissed-worker.md) | **open** |
+| [A host that wakes as the run ends can report a dismissed worker as evicted](late-winner-evicts-a-dismissed-worker.md) | fixed |
 | [Hosts that woke one by one put off another's eviction](waking-hosts-put-off-an-eviction.md) | fixed |
 | [A dead worker's eviction was shown twice after two failovers](awaited-worker-is-redated.md) | fixed |
 | [A host that came back from a cut delayed the evictions of others](returning-host-delays-evictions.md) | fixed |
