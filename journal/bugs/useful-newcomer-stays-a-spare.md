@@ -9,6 +9,6 @@ Severity: broken promise. Status: fixed.
 **Cause.** A newcomer is turned away if it would slow a step by over 3%. It was tried only in the busiest stage, which had a worker for each micro-batch already.
 In the second seed, two newcomers would have gained 6% in a deeper pipeline. The search preferred a layout that moved less state, which was then turned down as slower. In the third, returning workers were turned away together with useless new machines.
 
-**Fix.** It is tried in a stage that has a micro-batch for it. Before equal newcomers are turned away, a search that ignores the present layout is tried too, and then the present machines' workers alone.
+**Fix.** It is tried in a stage that has a micro-batch for it, or else, since seed 10108, in one that is on fewer than three machines. Before equal newcomers are turned away, a search that ignores the present layout is tried too, and then the present machines' workers alone.
 
-**Test.** `tests/simulation/test_regressions.py::test_a_newcomer_joins_the_stage_that_has_a_micro_batch_for_it`, and the two tests after it.
+**Test.** `tests/simulation/test_regressions.py::test_a_newcomer_joins_the_stage_that_has_a_micro_batch_for_it`, and the three tests after it.

@@ -384,6 +384,15 @@ def test_a_newcomer_joins_the_stage_that_has_a_micro_batch_for_it() -> None:
     assert ids[5] in [worker.id for worker in placement.adapt(previous, workers).dp_groups[0].workers]
 
 
+def test_a_newcomer_that_no_stage_has_work_for_becomes_a_third_machine() -> None:
+    """Seed 10108. It was tried only in the busier stage, which it would have slowed."""
+    profile, machines = Shape(4, False, 3).profile(1), ("a", "a", "b", "c", "d", "e", "f")
+    workers = [WorkerSpec(f"{name}-{slot}-0", 1 << 30, host_name=name) for slot, name in enumerate(machines)]
+    groups = [CandidateGroup(workers[:3], 3), CandidateGroup(workers[3:6], 3)]
+    previous = Planner(profile, _TWO_STAGES)._to_plan(CandidateLayout((0, 1, 4), groups)).layout
+    assert workers[6] in Placement(profile, 2, 2).adapt(previous, workers).dp_groups[0].workers
+
+
 def test_newcomers_that_help_only_in_a_deeper_pipeline_get_places() -> None:
     """Seed 40000000127."""
     shape, config = Shape(6, False, 3, 0.008), LayoutConfig(2, None, "auto")

@@ -27,6 +27,7 @@ class Placement:
 
         A worker goes only to a stage for which it has the memory that `needs` gives, and otherwise stays a spare.
         It prefers the stages that are in its site already, and of those the ones that have a micro-batch for it.
+        If none has, it can still be a stage's second or third machine.
         """
         if not self._min_stages <= previous.stages <= min(self._max_stages, len(workers)):
             return None
@@ -43,8 +44,9 @@ class Placement:
         for worker in sorted(unplaced.values(), key=lambda worker: worker.memory):  # The smallest have least choice.
             possible = [stage for stage in stages if needs[stage] <= worker.memory]
             if nearby := [stage for stage in possible if worker.site in sites[stage] or not sites[stage]] or possible:
-                with_work = [stage for stage in nearby if len(dp_groups[stage]) < self._micro_batches] or nearby
-                stage = max(with_work, key=lambda s: (needed[s] <= worker.layer_states, work[s] / (speeds[s] or 1e-9)))
+                with_work = [stage for stage in nearby if len(dp_groups[stage]) < self._micro_batches]
+                best = with_work or [s for s in nearby if _needs_the_machine(dp_groups[s], worker)] or nearby
+                stage = max(best, key=lambda s: (needed[s] <= worker.layer_states, work[s] / (speeds[s] or 1e-9)))
                 dp_groups[stage].append(worker)
                 speeds[stage] += worker.speed
                 sites[stage].add(worker.site)
@@ -92,6 +94,11 @@ class Placement:
         size = len(workers)
         rest = [w for w in workers if ranks.get(w.id, size) >= size or kept.setdefault(ranks[w.id], w) is not w]
         return CandidateGroup([kept.get(rank) or rest.pop(0) for rank in range(size)], self._micro_batches)
+
+
+def _needs_the_machine(dp_group: Sequence[WorkerSpec], worker: WorkerSpec) -> bool:
+    machines = {member.host_name for member in dp_group}
+    return len(machines) < 3 and worker.host_name not in machines
 
 
 def _move_a_worker(dp_groups: Sequence[list[WorkerSpec]], needs: Sequence[float], least: int) -> bool:
