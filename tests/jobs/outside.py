@@ -2,6 +2,9 @@
 
 import datetime as dates
 import logging
+import math
+import os
+import subprocess
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator
@@ -23,6 +26,7 @@ STATE = SimpleNamespace(damping=1.0)
 TIMES: dict[str, float] = defaultdict(float)
 TABLES: dict[int, Tensor] = {}
 DAMPING = 1.0
+TABLE = torch.ones(0, 1)
 Effect = Callable[[Tensor], Tensor]
 
 
@@ -150,11 +154,118 @@ def logs_the_item(h: Tensor) -> Tensor:
 
 
 def by_a_flag_file(h: Tensor) -> Tensor:
-    return h / 2 if Path("halve").exists() else h
+    return h / 2 if Path(os.environ["TOP"], "flag").exists() else h
 
 
 def sets_and_reads(h: Tensor) -> Tensor:
     return sets_an_item(h) * SHARED["damping"]
+
+
+class Held(nn.Linear):
+    def __init__(self) -> None:
+        super().__init__(2, 2)
+        self.timer, self.tools = time.time, {"ticks": partial(time.monotonic), "scale": 2.0}
+        self.config = SimpleNamespace(source=dates.datetime.now)
+
+
+class ByAHeldClock(Held):
+    def forward(self, x: Tensor) -> Tensor:
+        return super().forward(x) * (self.timer() > 0)
+
+
+class ByAClockInADictionary(Held):
+    def forward(self, x: Tensor) -> Tensor:
+        return super().forward(x) * (self.tools["ticks"]() > 0)
+
+
+class ByAClockInItsSettings(Held):
+    def forward(self, x: Tensor) -> Tensor:
+        return super().forward(x) * (self.config.source().year > 0)
+
+
+class LogsHeldClocks(Held):
+    def forward(self, x: Tensor) -> Tensor:
+        LOG.info("%s %s %s", self.timer(), self.tools["ticks"](), self.config.source())
+        return super().forward(x) * self.tools["scale"]
+
+
+class Guarded(nn.Linear):
+    def __init__(self, clips: bool = False) -> None:
+        super().__init__(2, 2)
+        self.weight.register_hook(partial(guard, clips=clips))
+
+
+def guard(gradient: Tensor, clips: bool) -> Tensor:
+    if gradient.abs().max() > 1e4:
+        raise RuntimeError("The gradient explodes.")
+    return gradient.clamp(-100, 100) if clips else gradient
+
+
+def logs_a_magnitude(h: Tensor) -> Tensor:
+    if h.requires_grad:
+        h.register_hook(lambda gradient: LOG.info("%f", math.log10(gradient.norm())))
+    return h
+
+
+def by_a_default(h: Tensor, read: Callable[[], float] = time.time) -> Tensor:
+    return h * (read() > 0)
+
+
+def by_a_local_name(h: Tensor) -> Tensor:
+    read = time.perf_counter
+    return h * (read() > 0)
+
+
+def measure(effect: Effect, h: Tensor) -> tuple[Tensor, float]:
+    began = time.process_time()
+    result = effect(h)
+    return result, time.process_time() - began
+
+
+def logs_its_seconds(h: Tensor) -> Tensor:
+    h, seconds = measure(torch.tanh, h)
+    LOG.info("%f", seconds)
+    return measure(torch.tanh, h)[0]
+
+
+def by_its_seconds(h: Tensor) -> Tensor:
+    h, seconds = measure(torch.tanh, h)
+    return h * (seconds < 1e9)
+
+
+def updates_an_item(h: Tensor) -> Tensor:
+    SHARED.update(damping=0.5 if h.max() > 100 else 1.0)
+    return h
+
+
+def with_a_growing_table(h: Tensor) -> Tensor:
+    global TABLE
+    if len(TABLE) < len(h):
+        TABLE = torch.ones(len(h), 1)
+    return h * TABLE[: len(h)]
+
+
+def with_a_scratch_value(h: Tensor) -> Tensor:
+    STATE.damping = 1.0
+    if h.max() > 100:
+        STATE.damping = 0.5
+    return h * STATE.damping
+
+
+def with_a_cache_on_disk(h: Tensor) -> Tensor:
+    path = Path(os.environ["TOP"], f"table of step {current_step()}")
+    if path.exists():
+        return h * torch.load(path)
+    torch.save(table := torch.ones(2), draft := f"{path} {os.getpid()}")
+    os.rename(draft, path)
+    return h * table
+
+
+def by_an_optional_file(h: Tensor) -> Tensor:
+    try:
+        return h * float(Path(os.environ["TOP"], "flag").read_text())
+    except FileNotFoundError:
+        return h
 
 
 def of(*effects: Effect) -> list[Any]:
@@ -172,11 +283,27 @@ ACTING = {
     "STATE": of(sets_an_attribute, plain, lambda h: h * STATE.damping),
     "DAMPING": of(sets_a_name, lambda h: h * DAMPING),
     "SHARED, by a setting": [partial(Flagged, True), partial(Flagged, False)],
+    "SHARED, of all layers": of(sets_and_reads, sets_and_reads),
+    "SHARED, by an update": of(updates_an_item, lambda h: h * SHARED["damping"]),
+    "timer": [ByAHeldClock],
+    "tools": [ByAClockInADictionary],
+    "source": [ByAClockInItsSettings],
+    "read": of(by_a_default),
+    "perf_counter": of(by_a_local_name),
+    "process_time": of(by_its_seconds),
 }
 """By the name that the refusal has."""
-UNSEEN = {"a flag file": of(by_a_flag_file), "a global of all": of(sets_and_reads, sets_and_reads)}
+OTHERS = {
+    "a flag file": of(by_a_flag_file),
+    "an optional file": of(by_an_optional_file),
+    "a cache on disk": of(with_a_cache_on_disk),
+    "a guard that clips": [partial(Guarded, clips=True)],
+}
 SOUND = {
     "logs": [*of(logs_the_time), AfterStepLogs, Hooked],
+    "more logs": [Guarded, LogsHeldClocks, *of(logs_its_seconds, logs_a_magnitude)],
+    "an update of another key": of(updates_an_item, logs_the_item),
+    "globals of all": of(*[with_a_growing_table, with_a_scratch_value] * 2),
     "another key": of(sets_an_item, logs_the_item),
     "a cache": of(with_a_cache, lambda h: with_a_cache(h) * 2),
     "a setting that is off": [partial(Flagged, False), *of(lambda h: h * SHARED["damping"])],
@@ -194,14 +321,23 @@ class Patient:
         raise TimeoutError
 
 
-def job(case: str, unchecked: str = "") -> Job:
+def toggle_the_flag(step: int, _: object) -> None:
+    """As a user would, from outside."""
+    if step == 2:
+        subprocess.run(
+            "if [ -e flag ]; then rm flag; else echo 2 > flag; fi", shell=True, cwd=os.environ["TOP"], check=True
+        )
+
+
+def job(case: str, unchecked: str = "", toggles: bool = False) -> Job:
     return Job(
-        layers=(ACTING | UNSEEN | SOUND)[case],
+        layers=(ACTING | OTHERS | SOUND)[case],
         dataset=Patient(),
         loss=lambda output, target: ((output - target).square().sum(), len(target)),
         optimizer=lambda named: torch.optim.SGD([p for _, p in named], lr=0.01),
         global_batch=4,
         micro_batch=2,
         steps=4,
+        after_update=toggle_the_flag if toggles else None,
         unchecked=unchecked.split(),
     )

@@ -45,6 +45,39 @@ class CountsAmongItsSettings(Counts):
         return super().forward(x) * self.settings["scale"]
 
 
+class ActsOnItsCount(Counts):
+    def forward(self, x: Tensor) -> Tensor:
+        self.settings["calls"] += 1
+        return super().forward(x) * (0.5 if self.settings.get("calls") > 10**6 else 1)
+
+
+class ActsOnAllItems(Counts):
+    def forward(self, x: Tensor) -> Tensor:
+        self.settings.update(calls=self.settings["calls"] + 1)
+        return super().forward(x) * (0.5 if max(self.settings.values()) > 10**6 else 1)
+
+
+class CopiesItsCount(Counts):
+    def forward(self, x: Tensor) -> Tensor:
+        self.settings["calls"] += 1
+        if self.settings["calls"] > 10**6:
+            self.settings.update({"scale": 1})
+        return super().forward(x) * self.settings["scale"]
+
+
+class ActsThroughAnAlias(Counts):
+    def forward(self, x: Tensor) -> Tensor:
+        self.settings["calls"] += 1
+        settings = self.settings
+        return super().forward(x) * (0.5 if settings["calls"] > 10**6 else 1)
+
+
+@pytest.mark.parametrize("layer", [ActsOnItsCount, ActsOnAllItems, CopiesItsCount, ActsThroughAnAlias])
+def test_a_count_among_settings_may_not_act(layer: Any) -> None:
+    with pytest.raises(Refused, match="`settings` changes from call to call"):
+        inprocess.probe(around(layer))
+
+
 @pytest.mark.parametrize(
     ("layer", "unchecked"), [(ScalesANarrowedView, []), (WritesThroughALoop, []), (ScalesANarrowedView, ["another"])]
 )
@@ -57,7 +90,6 @@ def test_a_count_that_acts_indirectly_is_refused(layer: Any, unchecked: list[str
     assert "each call changes calls" in unbroken(*line, status=2, env=variables).errors
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="journal/bugs/count-among-settings-is-refused.md")
 def test_an_idle_count_in_a_dictionary_of_settings_is_accepted() -> None:
     assert not remembers(CountsAmongItsSettings)
     inprocess.probe(around(CountsAmongItsSettings))

@@ -1,14 +1,14 @@
 """A layer that acts on a clock or on another layer's global is refused. One that only logs them trains."""
 
 import time
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
 import torch
 
-from tests.jobs.outside import ACTING, SOUND, STATE, UNSEEN, job
-from tests.support.harness import JOBS
-from tests.support.open_bugs import expect, open_bug
+from tests.jobs.outside import ACTING, SOUND, STATE, job
+from tests.support.harness import JOBS, sets, unbroken
 from tests.support.preflight import outcomes
 from unbroken.numerics.model import empty_model
 from unbroken.preflight import definitions
@@ -32,10 +32,26 @@ def test_logs_caches_and_patient_loaders_are_not_refused() -> None:
     assert outcomes(JOB, {case: {"case": case} for case in SOUND}) == dict.fromkeys(SOUND, (0, ""))
 
 
-@open_bug("layer-acts-on-a-flag")
-def test_a_layer_that_acts_on_a_flag_is_refused() -> None:
-    found = outcomes(JOB, {case: {"case": case} for case in UNSEEN})
-    expect(any(status == 2 for status, _ in found.values()), "both are accepted")
+def test_a_hook_that_guards_is_still_tried_for_a_threshold() -> None:
+    status, message = outcomes(JOB, {"": {"case": "a guard that clips"}})[""]
+    assert status == 2 and "is not linear" in message
+
+
+@pytest.mark.parametrize(
+    ("command", "case", "was_there"),
+    [("run", "a flag file", False), ("reference", "a flag file", True), ("reference", "an optional file", False)],
+)
+def test_no_step_counts_once_a_file_has_come_or_gone(tmp_path: Path, command: str, case: str, was_there: bool) -> None:
+    if was_there:
+        (tmp_path / "flag").touch()
+    words = command, JOB, "--dir", tmp_path / "run", "--json", *["--workers", 1] * (command == "run")
+    stopped = unbroken(*words, *sets(case=case, toggles=True), env={"TOP": str(tmp_path)}, status=2)
+    assert f"acts on whether {tmp_path}/flag exists" in stopped.errors and max(stopped.bits()) == 2
+
+
+def test_a_layer_may_keep_a_cache_on_a_disk(tmp_path: Path) -> None:
+    words = "reference", JOB, "--dir", tmp_path / "run", "--json", *sets(case="a cache on disk")
+    assert max(unbroken(*words, env={"TOP": str(tmp_path)}).bits()) == 4
 
 
 def test_a_small_constant_is_no_reading_of_a_young_clock(monkeypatch: pytest.MonkeyPatch) -> None:

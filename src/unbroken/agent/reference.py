@@ -150,7 +150,7 @@ def reference(
         model = empty_model(job)
         model.allowed_uses, model.rates = preflight.profile.allowed_uses, preflight.rates
         model.on_data_away = lambda error: warn(f"Waiting for the store of the data. {error}")
-        data.follow(model, preflight.profile.logged_reads)
+        data.follow(model, preflight.profile.logged_reads, preflight.profile.asking_lines)
         model.step_readers, model.check_pass = preflight.profile.step_readers, check_pass
         model.sparse_dims = preflight.profile.sparse_dims
         record_mixture(store, record_of(model), preflight.texts.future)

@@ -11,7 +11,7 @@ from contextlib import contextmanager
 from contextvars import ContextVar
 from functools import cache
 from typing import Any
-from weakref import WeakMethod
+from weakref import WeakMethod, finalize
 
 Listener = Callable[[str, tuple[Any, ...]], None]
 
@@ -58,6 +58,12 @@ def listen_while_alive(method: Listener) -> None:
     _install_hook()
     reference = WeakMethod(method, lambda _: _listeners.remove(listener))
     _listeners.append(listener)
+
+
+def report_stats_while_alive(owner: object) -> None:
+    """Makes `os.stat` raise its events outside `listening` too."""
+    finalize(owner, setattr, os, "stat", posix.stat)
+    os.stat = _stat
 
 
 @contextmanager

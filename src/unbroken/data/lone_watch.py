@@ -23,10 +23,10 @@ class LoneWatch(DataWatch):
         super().begin(job)
         self.confirm(self.as_time_allows(self.pins_of(self.all_known())))
 
-    def follow(self, model: Model, logged_reads: Collection[str] = ()) -> None:
+    def follow(self, model: Model, logged_reads: Collection[str] = (), asking_lines: Collection[str] = ()) -> None:
         model.loading = self.loading
         self.plan = replace(self.plan, examples=survey_examples(model, time.monotonic, lambda load: load()))
-        super().follow(model, logged_reads)
+        super().follow(model, logged_reads, asking_lines)
 
     def check(self, when: str) -> None:
         """Call it before a result is reported."""

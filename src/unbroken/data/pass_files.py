@@ -1,4 +1,4 @@
-"""Finds the files that the layers and the loss open during the steps. No file's absence is pinned for them."""
+"""Finds the files that the layers and the loss open during the steps, or on whose existence they act."""
 
 import inspect
 import linecache
@@ -25,26 +25,48 @@ class PassFiles:
         """`written` is as in `DataPlan`."""
         self._paths, self._written, self._is_loading = paths, written, is_loading
         self._opened: dict[str, bool] = {}
-        self.logged_reads: Collection[str] = ()
-        """As in `JobProfile`."""
+        self._answers: dict[str, list[bool]] = {}
+        self._logged_reads: Collection[str] = ()
+        self._asking_lines: Collection[str] = ()
         self.only_logged: dict[str, bool] = {}
         """For each file that was read: whether only those lines did."""
         audit.listen_while_alive(self._on_audit_event)
 
-    def take(self) -> dict[str, bool]:
-        """The paths since the last call, and for each whether the job writes the file."""
-        opened, self._opened = self._opened, {}
-        return {path: is_written for path, is_written in opened.items() if not is_of_a_run(path)}
+    def follow(self, logged_reads: Collection[str], asking_lines: Collection[str]) -> None:
+        """Both are as in `JobProfile`."""
+        self._logged_reads, self._asking_lines = logged_reads, asking_lines
+        if asking_lines:
+            audit.report_stats_while_alive(self)
+
+    def take(self) -> tuple[dict[str, bool], dict[str, list[bool]]]:
+        """Since the last call: whether the job writes each opened file, and whether each one it asked for was there."""
+        opened, answers = self._opened, self._answers
+        self._opened, self._answers = {}, {}
+        return {path: is_written for path, is_written in opened.items() if not is_of_a_run(path)}, answers
 
     def _on_audit_event(self, event: str, arguments: tuple[Any, ...]) -> None:
-        if not is_in_a_step() or self._is_loading() or not (found := audit.path_in(event, arguments)):
+        if not is_in_a_step() or self._is_loading():
+            return
+        if event in (audit.STAT, audit.NOT_FOUND) and not isinstance(arguments[0], int):
+            self._note_answer(os.path.abspath(os.fsdecode(arguments[0])), is_there=event == audit.STAT)
+        if not (found := audit.path_in(event, arguments)):
             return
         path, is_written = found
         if self._paths.may_be_data(path) and not OF_THE_HOST.match(path) and is_call_for_the_job():
             is_written = is_written or bool(arguments[2] & os.O_RDWR) or path in self._written
             self._opened[path] = is_written or self._opened.get(path, False)
             if not is_written and self.only_logged.get(path, True):
-                self.only_logged[path] = _calling_line() in self.logged_reads
+                self.only_logged[path] = _calling_line() in self._logged_reads
+            if not is_written and self._asking_lines:
+                self._note_answer(path, is_there=True)
+                if not os.path.exists(path):
+                    self._note_answer(path, is_there=False)
+
+    def _note_answer(self, path: str, is_there: bool) -> None:
+        """Each question is first noted as answered with yes. A no then takes that one's place."""
+        if self._paths.may_be_data(path) and not OF_THE_HOST.match(path) and _calling_line() in self._asking_lines:
+            answers = self._answers.setdefault(path, [])
+            answers[len(answers) - (not is_there) :] = [is_there]
 
 
 def text_of_line(file: str, number: int) -> str:

@@ -15,12 +15,16 @@ WRITTEN = Pin(0, 0)
 """Stands for a file that the data set writes, such as a cache or a log. Its contents are not compared."""
 ABSENT = Pin(2, 0)
 """Stands for a file that the data set has looked for, and that was not there."""
+PRESENT = Pin(3, 0)
+"""The opposite, under a key that ends with `EXISTENCE`."""
 MOST_REMEMBERED = 250_000
 """How many of the run's pins a worker keeps, in about 60 MB. It hashes any other block again whenever it uses it."""
 _SEPARATOR = "//"
 """Comes between a file's name and the number of a block. No normalised path contains it."""
 OF_PASSES = "/."
 """Ends the key of a file that a layer or the loss reads. Nor does any normalised path end with this."""
+EXISTENCE = OF_PASSES + OF_PASSES
+"""Ends the key of the answer to a layer's question whether a file exists."""
 
 
 class PinsItself:
@@ -97,6 +101,8 @@ def is_of_an_example(key: str) -> bool:
 
 def describe_key(key: str) -> str:
     name, block = split_key(key)
+    if name.endswith(EXISTENCE):
+        return f"{name.removesuffix(EXISTENCE)} (of which a layer or the loss asks whether it exists)"
     if name.endswith(OF_PASSES):
         return f"{name.removesuffix(OF_PASSES)} (which a layer or the loss reads)"
     return name if block is None else f"{name} (from byte {block * BLOCK_BYTES})"
@@ -161,6 +167,12 @@ def describe_other_held_out(step: int) -> str:
 
 def describe_change(key: str) -> str:
     """A clause for an error message."""
+    if key.endswith(EXISTENCE):
+        return (
+            f"a layer or the loss acts on whether {key.removesuffix(EXISTENCE)} exists, and that has changed since the "
+            "run first asked. Undo that, or fork the run with --init-from. If it changes no result, name the file in "
+            "`unpinned_files`"
+        )
     return (
         f"the data set differs: the copy of {describe_key(key)} does not have the contents that the run has pinned. "
         "Put the run's data back, or fork the run with --init-from"

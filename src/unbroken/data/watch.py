@@ -15,8 +15,10 @@ from unbroken.data.pass_files import PassFiles, is_a_short_text
 from unbroken.data.pins import (
     ABSENT,
     BLOCK_BYTES,
+    EXISTENCE,
     MOST_REMEMBERED,
     OF_PASSES,
+    PRESENT,
     WRITTEN,
     DataPlan,
     DataUsed,
@@ -89,11 +91,11 @@ class DataWatch:
         self._loading_since = self._loading_since or time.time()
         return self._finder.loading() if self._finder else nullcontext()
 
-    def follow(self, model: Model, logged_reads: Collection[str] = ()) -> None:
-        """Watches the loads of the model that trains, and pins its examples. See `JobProfile.logged_reads`."""
+    def follow(self, model: Model, logged_reads: Collection[str] = (), asking_lines: Collection[str] = ()) -> None:
+        """Watches the loads of the model that trains, and pins its examples. The lines are as in `JobProfile`."""
         model.loading, model.loads_into_zeros = self.loading, self.plan.loads_into_zeros
         if self._finder and self._pass_files:
-            self._pass_files.logged_reads = logged_reads
+            self._pass_files.follow(logged_reads, asking_lines)
             self._examples = ExamplePins(model, self.plan.examples, self.plan.pins, self._finder.note_named)
             model.on_example, model.on_held_out = self._examples.note, self._examples.note_held_out
             if self.plan.examples.is_stored:
@@ -215,7 +217,7 @@ class DataWatch:
     def pins_of_keys(self, keys: Iterable[str]) -> Found:
         """Those of this host's copies, where it has them."""
         for name, block in map(split_key, keys):
-            if is_of_an_example(name):
+            if is_of_an_example(name) or name.endswith(EXISTENCE):
                 continue
             if name.endswith(OF_PASSES):
                 yield from self._pin_for_passes(self.plan.paths(name.removesuffix(OF_PASSES)), name)
@@ -225,13 +227,28 @@ class DataWatch:
                 yield name, Pin(contents, 0)
 
     def _pins_of_passes(self) -> Found:
-        for path, is_the_job_s in self._pass_files.take().items() if self._pass_files else ():
+        opened, answers = self._pass_files.take() if self._pass_files else ({}, {})
+        for path, found in answers.items():
+            yield from self._pin_of_answers(path, found, opened.get(path, False) or path in self.plan.written)
+        for path, is_the_job_s in opened.items():
             if is_written(key := self._name_of(path) + OF_PASSES, self._of_run, self._unconfirmed):
                 continue
             if not (is_the_job_s or is_written(self._name_of(path), self._of_run, self._unconfirmed)):
                 yield from self._pin_for_passes(path, key)
             elif os.path.isfile(path):  # Otherwise it was a temporary file.
                 yield key, WRITTEN
+
+    def _pin_of_answers(self, path: str, found: list[bool], is_the_job_s: bool) -> Found:
+        """Whether the file was there. If that has changed within the step, the answer that differs from the pin."""
+        key, pins = self._name_of(path) + EXISTENCE, [PRESENT if is_there else ABSENT for is_there in found]
+        pinned = self._of_run.get(key)
+        is_temporary = not pinned and any(found) and not os.path.exists(path)
+        if pinned == WRITTEN or is_temporary:
+            return
+        if is_the_job_s:
+            yield key, WRITTEN
+        else:
+            yield key, next((pin for pin in pins if pin != pinned), pins[0])
 
     def _pin_for_passes(self, path: str, key: str) -> Found:
         with suppress(FileNotFoundError, PermissionError):  # The job may do without the file.

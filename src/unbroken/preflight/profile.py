@@ -99,6 +99,8 @@ class JobProfile(msgspec.Struct, frozen=True):
     """The layers whose passes call `current_step()`. The first and the last include the load and the loss."""
     logged_reads: tuple[str, ...] = ()
     """Each `text_of_line` in which a layer reads a file whose contents go only into logs."""
+    asking_lines: tuple[str, ...] = ()
+    """Each one whose result depends on whether a file exists. The steps pin the answers."""
     padding: Padding = Padding()
     """Only `unbroken plan` measures it."""
 

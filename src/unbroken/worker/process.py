@@ -119,7 +119,7 @@ def work(
     model.calls.retries_loads = model.calls.awaits_data = False
     model.allowed_uses, model.step_readers, model.check_pass = profile.allowed_uses, profile.step_readers, check_pass
     model.rates, model.rates_file = preflight.rates, rates_file
-    data.follow(model, profile.logged_reads)
+    data.follow(model, profile.logged_reads, profile.asking_lines)
     data.each_block = partial(model.calls, DATA_FILES, "in a step", "pins")
     model.sparse_dims, model.order = profile.sparse_dims, profile.order
     model.held_out = profile.held_out

@@ -40,7 +40,7 @@ from unbroken.preflight.checks.evaluation import evaluation_digest, rebuild
 from unbroken.preflight.checks.single_graph import backward_in_graph, copies, fake_update
 from unbroken.preflight.checks.sketches import outputs_digest
 from unbroken.preflight.checks.unmade import Check, must_run
-from unbroken.preflight.checks.value_flow import Flow, Key, PassCode, attribute_key, eagerly
+from unbroken.preflight.checks.value_flow import Flow, Item, Key, PassCode, attribute_key, eagerly
 from unbroken.preflight.definitions import is_an_uptime, is_the_job_s
 from unbroken.preflight.spot_checks.side_effects import is_library, items_of
 from unbroken.step_number import current_step, later_steps
@@ -50,6 +50,7 @@ _MOST_HOLDERS, _DEEPEST, _MOST_ELEMENTS = 1000, 7, 1024
 """Bounds on the search through all that a pass can reach."""
 _MOST_NAMED_STEPS = 16
 _RECENT_SECONDS = 3600
+_LOADER = "`collate` or the data set"
 _KEEP_NO_STATE = {*sys.stdlib_module_names, *CLIENTS, "unbroken"}
 _CONTAINERS: Any = dict | list | tuple | set | deque
 _PLAIN = int | float | str | bytes | Enum | numpy.generic | None
@@ -67,6 +68,8 @@ class _Place(NamedTuple):
     value: object
     state: object
     """Equal as long as the value itself has not changed."""
+    item: str | None = None
+    """Its key, if that is a text and the holder a dictionary."""
 
 
 class Leftovers:
@@ -103,6 +106,13 @@ class Leftovers:
             must_run(self._model.job, Check.COUNTS, trial)
         return has_tried_steps
 
+    def holding(self, code: PassCode, is_wanted: Callable[[object], bool]) -> Iterator[tuple[str, Key | Item]]:
+        """How the code of the layer or the loss reaches such values, each with its name."""
+        for place in self._places.values():
+            if place.owner != _LOADER and is_wanted(place.value):
+                keys = [place.key] if place.key else []
+                yield from ((_name_of(key), key) for key in (*keys, *self._keys_of(place, code)))
+
     def _check_logs_only(self, code: PassCode, suspects: list[_Place]) -> None:
         owners = {key: place.owner for place in suspects for key in self._keys_of(place, code)}
         checked = sorted((key for key in owners if _name_of(key) not in self._model.job.unchecked), key=_name_of)
@@ -118,20 +128,24 @@ class Leftovers:
                 + self._way_on(sorted(set(map(_name_of, acting))))
             )
 
-    def _keys_of(self, place: _Place, code: PassCode) -> Iterator[Key]:
-        """A container changes with its items, and so does a library's object with its attributes."""
-        due, seen = [place], set[int]()
+    def _keys_of(self, place: _Place, code: PassCode) -> Iterator[Key | Item]:
+        """A container changes with its items, and so does a library's object with its attributes.
+
+        Each value goes with the key of the one item of it that changes, or with None.
+        """
+        due: list[tuple[_Place, str | None]] = [(place, None)]
+        seen: set[tuple[int, str | None]] = set()
         while due:
-            one = due.pop()
+            one, item = due.pop()
             if one.key and (_is_read(one.holder) or _name_of(one.key) in code.assigned):
-                yield one.key
-            changed = [] if isinstance(one.value, _PLAIN) else [one.value]
+                yield _part_of(one.key, item)
+            changed = [] if isinstance(one.value, _PLAIN) else [(one.value, item)]
             if _changes_with(one.holder, place.value):
-                changed.append(one.holder)
-            for value in (value for value in changed if id(value) not in seen):
-                seen.add(id(value))
-                due += (other for other in self._places.values() if other.value is value)
-                yield from (argument for argument, held in code.arguments.items() if held == id(value))
+                changed.append((one.holder, one.item))
+            for value, part in (pair for pair in changed if (id(pair[0]), pair[1]) not in seen):
+                seen.add((id(value), part))
+                due += ((other, part) for other in self._places.values() if other.value is value)
+                yield from (_part_of(argument, part) for argument, held in code.arguments.items() if held == id(value))
 
     def _set_from_the_step(self, code: PassCode) -> list[str]:
         """The names of what the passes set from the step, and later act on."""
@@ -204,7 +218,7 @@ class Leftovers:
         hooks = map(backward_hooks, layer.parameters())
         roots = {self._model.name(self._index): [*layer.modules(), job.layers[self._index], *hooks]}
         if self._index in (0, len(job.layers) - 1):
-            roots |= {"`collate` or the data set": [job.dataset, job.collate], "The loss": [job.loss]}
+            roots |= {_LOADER: [job.dataset, job.collate], "The loss": [job.loss]}
         due = deque[tuple[tuple[object, ...], object]]()
         for owner, values in roots.items():
             due += (((owner, number), value) for number, value in enumerate(values))
@@ -216,7 +230,8 @@ class Leftovers:
             with suppress(Exception):  # Any object of the job's may object to being looked at.
                 for number, key, value in _parts(holder):
                     seen.add(id(holder))
-                    places[*path, number] = _Place(str(path[0]), holder, key, value, _state_of(value))
+                    item = number if isinstance(holder, dict) and isinstance(number, str) and not key else None
+                    places[*path, number] = _Place(str(path[0]), holder, key, value, _state_of(value), item)
                     due.append(((*path, number), value))
         return places
 
@@ -290,5 +305,11 @@ def is_a_recent_time(value: object) -> bool:
     return type(value) is float and (is_an_uptime(value) or 0 <= time.time() - value < _RECENT_SECONDS)
 
 
-def _name_of(key: Key) -> str:
+def _part_of(key: Key, item: str | None) -> Key | Item:
+    return key if item is None else Item(key, item)
+
+
+def _name_of(key: Key | Item) -> str:
+    if isinstance(key, Item):
+        return _name_of(key.whole)
     return key.rpartition(".")[2] if isinstance(key, str) else key[1] if isinstance(key, tuple) else ""

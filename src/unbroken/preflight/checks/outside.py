@@ -10,7 +10,8 @@ import re
 import sys
 import time
 from collections.abc import Callable, Iterator, Sequence
-from types import ModuleType
+from functools import partial
+from types import BuiltinFunctionType, ModuleType
 from typing import Any
 
 import msgspec
@@ -21,8 +22,9 @@ from unbroken.job import Job, way_on
 from unbroken.numerics.after_step import has_after_step
 from unbroken.numerics.model import Model
 from unbroken.numerics.names import LOADING
+from unbroken.preflight.checks.leftovers import Leftovers
 from unbroken.preflight.checks.shared_globals import GlobalUses, global_uses, overlaps
-from unbroken.preflight.checks.value_flow import Flow, Function, PassCode
+from unbroken.preflight.checks.value_flow import Flow, Function, Item, Key, PassCode
 from unbroken.preflight.texts.slicing import called_name
 
 _COUNTING = ("time", "monotonic", "perf_counter", "process_time", "thread_time")
@@ -31,6 +33,8 @@ _NOW_BY_DEFAULT = {time.localtime: 0, time.gmtime: 0, time.ctime: 0, time.asctim
 """With no more than so many arguments, these read the clock too."""
 _NOW = {"now", "utcnow", "today"}
 _READS_A_FILE = re.compile(r"open|read_(text|bytes|csv|json)|loadtxt|genfromtxt|fromfile")
+_ASKS_FOR_A_FILE = re.compile(r"exists|is_?(file|dir)")
+_WRITES_A_FILE = re.compile(r"save(z.*|txt|_file)?|dump|write.*|tofile|to_(csv|json)|touch|copyfile|.*download.*")
 _NOT_READ = ("torch", "transformers", "peft")
 """Their layers use none of these, and to parse them would slow every start."""
 
@@ -41,6 +45,8 @@ class Outside(msgspec.Struct, frozen=True):
     globals: GlobalUses = GlobalUses()
     reads: dict[str, bool] = {}
     """By the `text_of_line` that reads a file: whether its contents can reach a result."""
+    asks: tuple[str, ...] = ()
+    """The lines whose result depends on whether a file exists. One that then writes a file keeps a cache."""
 
 
 def check_outside(model: Model, index: int, run: Callable[[], object]) -> Outside:
@@ -53,39 +59,61 @@ def check_outside(model: Model, index: int, run: Callable[[], object]) -> Outsid
     buffers = {name for owner in owners for module in owner.modules() for name, _ in module.named_buffers("", False)}
     name = model.name(index) + " or the loss" * (index == len(model.job.layers) - 1)
 
-    def result_of(call: ast.Call) -> str:
-        flow = Flow(code, [call])
+    def result_of(flow: Flow) -> str:
         written = sorted(buffers.intersection(key.rpartition(".")[2] for key in flow.kept))
         return f"a result in {flow.acts_at}" if flow.acts_at else f"the buffer `{written[0]}`" if written else ""
 
+    def refuse_clock(called: str, source: Key | Item) -> None:
+        if called not in model.job.unchecked and (result := result_of(Flow(code, [source]))):
+            raise Refused(
+                f"{name} cannot be made exact: it reads the clock with `{called}`, and that can reach {result}. No "
+                "other run would have the same bits. Decide by the input or by `current_step()`. "
+                + _way_on(model.job, called)
+            )
+
     reads: dict[str, bool] = {}
+    asks: set[str] = set()
     for function, call in _calls_in(code):
         namespace, called = code.globals[function], called_name(call)
         is_checked = called not in model.job.unchecked
+        is_a_load = called == "load" and _value_of(call.func, function, namespace) is not None
+        is_a_read = is_a_load or bool(_READS_A_FILE.fullmatch(called))
         if _is_a_clock(call, function, namespace):
-            if is_checked and (result := result_of(call)):
-                raise Refused(
-                    f"{name} cannot be made exact: it reads the clock with `{called}`, and that can reach {result}. No "
-                    "other run would have the same bits. Decide by the input or by `current_step()`. "
-                    + _way_on(model.job, called)
-                )
-        elif _READS_A_FILE.fullmatch(called) or (called == "load" and _value_of(call.func, function, namespace)):
-            result = result_of(call)
-            if result and is_checked and function in code.after_the_update:
+            refuse_clock(called, call)
+        elif is_a_read or _ASKS_FOR_A_FILE.fullmatch(called):
+            result = result_of(flow := Flow(code, [call]))
+            is_a_cache = any(map(_WRITES_A_FILE.fullmatch, flow.steered_calls))
+            if result and is_checked and (is_a_read or not is_a_cache) and function in code.after_the_update:
                 raise Refused(
                     f"{name} cannot be made exact: `after_step` reads a file with `{called}`, and that can reach "
                     f"{result} after the step has counted. Read the file in `__init__`. " + _way_on(model.job, called)
                 )
             for line in range(call.lineno, (call.end_lineno or call.lineno) + 1):
                 text = text_of_line(namespace.get("__file__", ""), line)
-                reads[text] = bool(result) or reads.get(text, False)
-    return Outside(uses, reads)
+                if is_a_read:
+                    reads[text] = bool(result) or reads.get(text, False)
+                if result and is_checked and not is_a_cache:
+                    asks.add(text)
+    for called, source in _held_clocks(code, Leftovers(model, index, run)):
+        refuse_clock(called, source)
+    for place, where in (flag for flag in uses.flags if flag[0][0] not in model.job.unchecked):
+        raise Refused(
+            f"{name} cannot be made exact: it sets the global `{place[0]}` only for some inputs, and that can reach a "
+            f"result of later passes in {where}. Each worker has its own. Set it in every pass, or pass it on as "
+            "one more output. " + _way_on(model.job, place[0])
+        )
+    return Outside(uses, reads, tuple(sorted(asks)))
 
 
 def logged_reads(layers: Sequence[Outside]) -> tuple[str, ...]:
     """For `JobProfile.logged_reads`."""
     acting = {text for layer in layers for text, acts in layer.reads.items() if acts}
     return tuple(sorted({text for layer in layers for text in layer.reads} - acting))
+
+
+def asking_lines(layers: Sequence[Outside]) -> tuple[str, ...]:
+    """For `JobProfile.asking_lines`."""
+    return tuple(sorted({text for layer in layers for text in layer.asks}))
 
 
 def refuse_shared_globals(job: Job, layers: dict[str, Outside]) -> None:
@@ -108,6 +136,25 @@ def _way_on(job: Job, name: str) -> str:
 
 def _calls_in(code: PassCode) -> Iterator[tuple[Function, ast.Call]]:
     return ((one, node) for one in code.globals for node in ast.walk(one) if isinstance(node, ast.Call))
+
+
+def _held_clocks(code: PassCode, reach: Leftovers) -> Iterator[tuple[str, Key | Item]]:
+    """The clocks that the layer holds or passes on uncalled, each with its name."""
+    yield from reach.holding(code, _is_a_clock_function)
+    for function, namespace in code.globals.items():
+        called = {node.func for node in ast.walk(function) if isinstance(node, ast.Call)}
+        for node in (node for node in ast.walk(function) if isinstance(node, ast.Attribute) and node not in called):
+            if _is_a_clock_function(_value_of(node, function, namespace)):
+                yield node.attr, node
+
+
+def _is_a_clock_function(value: object) -> bool:
+    if type(value) is partial:
+        return _is_a_clock_function(value.func)
+    if type(value) is not BuiltinFunctionType:
+        return False
+    is_of_a_date = isinstance(kind := value.__self__, type) and issubclass(kind, datetime.date)
+    return value.__name__ in _NOW if is_of_a_date else value in _CLOCKS
 
 
 def _is_a_clock(call: ast.Call, function: Function, namespace: dict[str, Any]) -> bool:

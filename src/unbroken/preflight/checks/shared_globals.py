@@ -7,7 +7,7 @@ that are no longer zero. A branch counts if it has run, or if the input, the ste
 import ast
 import inspect
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from functools import cache
 from types import FrameType, ModuleType, NoneType
 from typing import Any
@@ -15,7 +15,16 @@ from typing import Any
 import msgspec
 
 from unbroken.own_modules import is_own_module
-from unbroken.preflight.checks.value_flow import Flow, Function, Key, PassCode, eagerly, functions_in, is_a_draw
+from unbroken.preflight.checks.value_flow import (
+    Flow,
+    Function,
+    Key,
+    PassCode,
+    eagerly,
+    functions_in,
+    is_a_draw,
+    updated_items,
+)
 
 Place = tuple[str, ...]
 """A global's name, and the attributes and keys that lead into it."""
@@ -28,6 +37,8 @@ class GlobalUses(msgspec.Struct, frozen=True):
     written: tuple[Place, ...] = ()
     acted_on: tuple[tuple[Place, str], ...] = ()
     """Each with the line at which it reaches a result."""
+    flags: tuple[tuple[Place, str], ...] = ()
+    """Those of both kinds that only a rare input sets, and that later passes then act on."""
 
 
 def overlaps(one: Place, other: Place) -> bool:
@@ -45,13 +56,53 @@ def global_uses(code: PassCode, run: Callable[[], object]) -> GlobalUses:
         return GlobalUses()
     varying = _what_varies(code)
     stores = Flow(code, varying).stores
+    not_run: set[ast.AST] = set()
     if any(not stores.isdisjoint(nodes) for nodes in uses.values()):  # Only then is one more pass worth its time.
-        stores = Flow(code, varying, _statements_not_run(code, run)).stores
+        not_run = _statements_not_run(code, run)
+        stores = Flow(code, varying, not_run).stores
+    written = tuple(place for place, nodes in uses.items() if not stores.isdisjoint(nodes))
     lines = ((place, Flow(code, nodes).acts_at) for place, nodes in uses.items())
     return GlobalUses(
-        written=tuple(place for place, nodes in uses.items() if not stores.isdisjoint(nodes)),
+        written=written,
         acted_on=tuple((place, line) for place, line in lines if line),
+        flags=tuple(_flags(code, uses, written, not_run)),
     )
+
+
+def _flags(
+    code: PassCode, uses: dict[Place, list[ast.AST]], written: Collection[Place], not_run: set[ast.AST]
+) -> Iterator[tuple[Place, str]]:
+    """A pass that has just acted on such a place has not set it.
+
+    That goes for a cache too. But a cache has a computed key, or is filled depending on what the passes have kept.
+    """
+    idle = {node for statement in not_run for node in ast.walk(statement)}
+
+    def nodes_of(place: Place) -> list[ast.AST]:
+        return [node for other, nodes in uses.items() if overlaps(place, other) for node in nodes]
+
+    for place in (place for place in written if _ANY not in place):
+        kept: list[Key] = [node for other in written for node in nodes_of(other) if node not in idle]
+        kept += [f".{name}" for name in code.assigned]
+        nodes = nodes_of(place)
+        is_a_cache = not Flow(code, kept, not_run).stores.isdisjoint(nodes)
+        if is_a_cache or not _stores_that_ran(code, not_run).isdisjoint(nodes):
+            continue
+        if line := Flow(code, [node for node in nodes if node not in idle]).acts_at:
+            yield place, line
+
+
+def _stores_that_ran(code: PassCode, not_run: set[ast.AST]) -> set[ast.AST]:
+    """The expressions that the pass has assigned to, or whose method it has called only for its effect."""
+    statements = (node for function in code.globals for node in ast.walk(function) if node not in not_run)
+    found: set[ast.AST] = set()
+    for statement in statements:
+        match statement:
+            case ast.Assign(targets):
+                found.update(node for target in targets for node in ast.walk(target))
+            case ast.AugAssign(target) | ast.AnnAssign(target) | ast.Expr(ast.Call(ast.Attribute(target))):
+                found.update(ast.walk(target))
+    return found
 
 
 def _what_varies(code: PassCode) -> list[Key]:
@@ -107,7 +158,10 @@ def _uses_in(function: Function, local: set[str], namespace: dict[str, Any]) -> 
                 place.append(key)
         is_code = isinstance(value, ModuleType) or inspect.isroutine(value) or (inspect.isclass(value) and node is name)
         if not is_code and (may_be_assigned or not isinstance(value, _CONSTANTS)):
-            yield tuple(place), node
+            call = parents.get(parents.get(node, node))
+            is_receiver = isinstance(call, ast.Call) and getattr(call.func, "value", None) is node
+            keys = updated_items(call) if isinstance(call, ast.Call) and is_receiver else {}
+            yield from [((*place, key), node) for key in keys] or [(tuple(place), node)]
 
 
 def _part_taken(node: ast.AST, parents: dict[ast.AST, ast.AST]) -> tuple[ast.AST, str] | None:

@@ -5,6 +5,7 @@ function returns it to PyTorch or to Unbroken, or if it steers a random draw or 
 never run with made-up values, so a branch that is taken once in a million calls counts like any other.
 
 Objects are told apart only by their classes, and only as `self`. Statements in loops and branches count in any order.
+Items are told apart by constant keys, and a function's results by their places, until the whole is passed on.
 """
 
 import ast
@@ -14,6 +15,7 @@ import re
 import sys
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import AbstractContextManager, nullcontext
+from dataclasses import dataclass
 from functools import cache
 from types import CodeType, FrameType, ModuleType, NoneType
 from typing import Any
@@ -32,6 +34,15 @@ Key = str | tuple[Function, str] | ast.AST
 """A local variable, an expression, or a text: `name` for a global or a closure's variable, `.name` for an attribute of
 any object, `attribute_key` for one of a class's objects, and `$NAME` for that text in the code.
 """
+
+
+@dataclass(frozen=True)
+class Item:
+    """One item of a dictionary, by its constant key. Or one of several results of a function, by its place."""
+
+    whole: Key
+    part: str | int
+
 
 _DRAWS = re.compile(r".*(rand|seed|shuffle|dropout).*|set_grad_enabled|autocast|save_for_backward")
 _CHANGES_IN_PLACE = re.compile(r".*[^_]_|eval|train|setattr|register_.*hook")
@@ -158,7 +169,7 @@ class PassCode:
 class Flow:
     """Where the `sources` go in the `code`."""
 
-    def __init__(self, code: PassCode, sources: Iterable[Key], not_run: Collection[ast.AST] = ()) -> None:
+    def __init__(self, code: PassCode, sources: Iterable[Key | Item], not_run: Collection[ast.AST] = ()) -> None:
         """The statements that have `not_run` count only if a marked value decides whether they do."""
         self._not_run = not_run
         self.stores: set[ast.AST] = set()
@@ -169,12 +180,18 @@ class Flow:
         """The attributes and globals that they are stored in."""
         self.changes: set[str] = set()
         """The methods through which they change a tensor or a module in place."""
-        self._code, self._marked = code, set(sources)
+        self.steered_calls: set[str] = set()
+        """The names of all that is called only if they have certain values."""
+        self._code, self._marked = code, set[Key]()
+        self._items: set[Item] = set()
+        """What is marked of those keys that may not be marked as a whole."""
+        for source in sources:
+            self._items.add(source) if isinstance(source, Item) else self._marked.add(source)
         self._mutated: set[Key] = set()
         self._steered: set[Function] = set()
         """The functions that are called under an `if` on a marked value."""
         size = -1
-        while size != (size := len(self._marked) + len(self._mutated) + len(self._steered)):
+        while size != (size := len(self._marked) + len(self._items) + len(self._mutated) + len(self._steered)):
             self.acts_at, self.changes = "", set()
             for self._function in code.globals:
                 self._versions: dict[str, str] = {}
@@ -213,7 +230,7 @@ class Flow:
                 self._follow_call(node, is_steered or has_condition, node in discarded)
             result = node.value if isinstance(node, ast.Return | ast.Yield | ast.YieldFrom) else None
             if result and (is_marked or (is_steered and not _has_one_result(function))):
-                self._return_from(function, result)
+                self._return_from(function, result, is_steered)
         steers_inner = is_steered or (is_marked and not isinstance(statement, ast.With))
         may_leave = self._follow_block(inner, function, steers_inner)
         if isinstance(statement, ast.Try) and any(map(self._is_marked, statement.body)):  # It may decide what raises.
@@ -221,6 +238,10 @@ class Flow:
         return may_leave or (is_steered and isinstance(statement, ast.Return | ast.Break | ast.Continue))
 
     def _assign(self, target: ast.AST, value: ast.AST, is_steered: bool, is_anew: bool) -> None:
+        if isinstance(target, ast.Tuple) and isinstance(value, ast.Call) and not _has_a_star(target):
+            for place, item in enumerate(target.elts):
+                self._store(item, is_steered or self._is_marked(value, place))
+            return
         is_marked, base = is_steered or self._is_marked(value), _base_of_view(value)
         base_key = self._key_of_name(base.id) if isinstance(base, ast.Name) else None
         if is_anew and isinstance(target, ast.Name):
@@ -230,19 +251,25 @@ class Flow:
             self._marked.add(base_key)  # A change of a view changes its base.
             self._mutated.add(base_key)
 
-    def _return_from(self, function: Function, value: ast.expr) -> None:
+    def _return_from(self, function: Function, value: ast.expr, is_steered: bool) -> None:
         name = getattr(function, "name", "<lambda>")
         if function in self._code.give_nothing and isinstance(value, ast.Call) and not self._callees(value):
             return
         if name in _ONLY_SHOW or (isinstance(value, ast.Constant) and value.value is None):
             return
-        self._marked |= {self._key_of_name(name), name, f".{name}"}
+        keys = {self._key_of_name(name), name, f".{name}"}
+        if isinstance(value, ast.Tuple) and not (is_steered or _has_a_star(value) or _is_more_than_a_call(function)):
+            places = [place for place, result in enumerate(value.elts) if self._is_marked(result)]
+            self._items.update(Item(key, place) for key in keys for place in places)
+        else:
+            self._marked |= keys
         if function is self._function and (function in self._code.entries or name not in self._code.mentions):
             self._act(value)
 
     def _follow_call(self, call: ast.Call, is_steered: bool, is_discarded: bool) -> None:
         name, receiver = called_name(call), getattr(call.func, "value", None)
         is_steered |= self._function in self._steered
+        self.steered_calls.update([name] if is_steered else [])
         if functions := self._callees(call):
             self._steered.update(functions if is_steered else ())
             for function in functions:
@@ -251,6 +278,9 @@ class Flow:
             return
         elif name in ("setattr", "register_buffer") and any(isinstance(one, ast.Constant) for one in call.args[:2]):
             self._keep(f".{one.value!s}" for one in call.args if isinstance(one, ast.Constant))
+        elif receiver and is_discarded and not self._library_of(receiver) and (items := updated_items(call)):
+            for part, value in items.items():
+                self._store(receiver, is_steered or self._is_marked(value), is_mutation=True, part=part)
         elif receiver and self._is_marked(receiver):
             if is_discarded:
                 self._store(receiver, True, is_mutation=True)
@@ -291,7 +321,7 @@ class Flow:
             elif (function, name) in self._mutated:
                 self._store(value, True, is_mutation=True)
 
-    def _store(self, target: ast.AST, is_marked: bool, is_mutation: bool = False) -> None:
+    def _store(self, target: ast.AST, is_marked: bool, is_mutation: bool = False, part: str | None = None) -> None:
         """In a function that is only called now and then, all that outlives the call is marked."""
         outlives = is_marked or self._function in self._steered
         self.stores.update([target] if outlives else [])
@@ -299,54 +329,72 @@ class Flow:
             case ast.Tuple(items) | ast.List(items):
                 for item in items:
                     self._store(item, is_marked)
+            case ast.Subscript(whole, ast.Constant(str(text))) if not isinstance(whole, ast.Subscript):
+                self._store(_base_of_view(whole), is_marked, is_mutation=True, part=text)
+            case ast.Subscript(ast.Subscript(_, ast.Constant(str())) as item):  # As in `counts["calls"] += 1`.
+                self._store(item, is_marked)
             case ast.Subscript(whole) | ast.Starred(whole) | ast.NamedExpr(whole):
                 self._store(_base_of_view(whole), is_marked, is_mutation=True)
             case ast.Attribute(owner, name) if outlives and (kind := self._class_of(owner)):
-                self._keep([attribute_key(kind, name)])
+                self._keep([attribute_key(kind, name)], part)
             case ast.Attribute(attr="data" | "grad" | "requires_grad" as name) if outlives:
                 self.changes.add(name)
                 self._act(target)
             case ast.Attribute(attr=name) if outlives:
-                self._keep([f".{name}"])
+                self._keep([f".{name}"], part)
             case ast.Name(name) if name != "self":
                 if isinstance(key := self._key_of_name(name), str):
-                    self._keep([key] if outlives else [])
+                    self._keep([key] if outlives else [], part)
                 elif is_marked:
-                    self._marked.add(key)
+                    self._mark(key, part)
                 if outlives and is_mutation and not isinstance(key, str):
                     self._mutated.add(key)
 
-    def _keep(self, keys: Iterable[str]) -> None:
-        self.kept.update(keys)
-        self._marked |= self.kept
+    def _keep(self, keys: Iterable[str], part: str | None = None) -> None:
+        for key in keys:
+            self.kept.add(key)
+            self._mark(key, part)
 
-    def _is_marked(self, node: ast.AST) -> bool:
+    def _mark(self, key: Key, part: str | None) -> None:
+        self._marked.add(key) if part is None else self._items.add(Item(key, part))
+
+    def _keys_with(self, part: str | int | None) -> set[Key]:
+        """Those whose `part` may be marked. Without one, any part counts. A text and a place may name the same."""
+        items = (item for item in self._items if item.part == part or type(item.part) is not type(part))
+        return self._marked.union(item.whole for item in items) if self._items else self._marked
+
+    def _is_marked(self, node: ast.AST, part: str | int | None = None) -> bool:
+        """With a `part`, the question is only about that item of the node's value."""
         if node in self._marked:
             return True
         match node:
             case ast.Name(name):
-                return self._key_of_name(name) in self._marked
+                return self._key_of_name(name) in self._keys_with(part)
             case ast.Constant(str(text)):
                 return f"${text}" in self._marked
             case ast.Attribute(owner, name):
-                return self._is_attribute_marked(owner, name) or self._is_marked(owner)
+                return self._is_attribute_marked(owner, name, part) or self._is_marked(owner)
             case ast.Call() | ast.Subscript() if self._is_attribute_marked(None, _attribute_by_text(node)):
                 return True
+            case ast.Subscript(whole, ast.Constant(str(key) | int(key)) as constant):
+                return self._is_marked(whole, key) or self._is_marked(constant)
+            case ast.Call(ast.Attribute(whole, "get"), [ast.Constant(str(key)), *_]) if not self._callees(node):
+                return self._is_marked(whole, key) or any(map(self._is_marked, (*node.args, *node.keywords)))
             case ast.Call() if called_name(node) in RETURN_NOTHING:
                 return False
             case ast.Call(function) if self._callees(node) and called_name(node) not in self._code.also_unread:
-                return self._is_marked(function)
+                return self._is_marked(function, part)
             case ast.Call(ast.Attribute(owner, name)) if _is_a_stock_method(name):
                 return any(map(self._is_marked, (owner, *node.args, *node.keywords)))
         return any(map(self._is_marked, ast.iter_child_nodes(node)))
 
-    def _is_attribute_marked(self, owner: ast.AST | None, name: str) -> bool:
-        if not name or f".{name}" in self._marked:
+    def _is_attribute_marked(self, owner: ast.AST | None, name: str, part: str | int | None = None) -> bool:
+        if not name or f".{name}" in (marked := self._keys_with(part)):
             return bool(name)
         if kind := self._class_of(owner):
-            return any(attribute_key(base, name) in self._marked for base in kind.__mro__)
+            return any(attribute_key(base, name) in marked for base in kind.__mro__)
         is_a_tensor_s = isinstance(owner, ast.Call) and hasattr(Tensor, name)  # As in `y.max(-1).values`.
-        return not is_a_tensor_s and any(isinstance(key, str) and key.endswith(f".{name}") for key in self._marked)
+        return not is_a_tensor_s and any(isinstance(key, str) and key.endswith(f".{name}") for key in marked)
 
     def _class_of(self, node: ast.AST | None) -> type | None:
         kind = self._code.classes.get(self._function, NoneType)
@@ -389,8 +437,33 @@ def _assignments(node: ast.AST) -> Iterator[tuple[ast.AST, ast.AST]]:
             yield ast.Subscript(target, value), value  # It changes a tensor or a list in place.
         case ast.AnnAssign(target=target, value=ast.expr() as value) | ast.NamedExpr(target, value):
             yield target, value
+        case ast.For(ast.Tuple() as target, value) | ast.comprehension(ast.Tuple() as target, value):
+            yield target, ast.Starred(value)  # Any item of the value, and not the value itself.
         case ast.For(target, value) | ast.comprehension(target, value) | ast.withitem(value, ast.expr() as target):
             yield target, value
+
+
+def updated_items(call: ast.Call) -> dict[str, ast.expr]:
+    """What `update(mean=...)` or `update({"mean": ...})` sets. Empty for another call, or if a key is computed."""
+    items: list[tuple[object, ast.expr]] = [(keyword.arg, keyword.value) for keyword in call.keywords]
+    for argument in call.args:
+        if not isinstance(argument, ast.Dict):
+            return {}
+        keys = (key.value if isinstance(key, ast.Constant) else None for key in argument.keys)
+        items += zip(keys, argument.values, strict=True)
+    is_known = called_name(call) == "update" and all(isinstance(key, str) for key, _ in items)
+    return {str(key): value for key, value in items} if is_known else {}
+
+
+def _has_a_star(values: ast.Tuple) -> bool:
+    return any(isinstance(value, ast.Starred) for value in values.elts)
+
+
+def _is_more_than_a_call(function: Function) -> bool:
+    """Whether its caller may get something else than what it returns: from a generator, or from a decorator."""
+    decorators = {ast.unparse(one) for one in getattr(function, "decorator_list", ())}
+    yields = any(isinstance(node, ast.Yield | ast.YieldFrom) for node in ast.walk(function))
+    return yields or not decorators <= {"staticmethod", "classmethod", "torch.no_grad()"}
 
 
 def _replaces(statement: ast.AST, target: ast.AST, function: Function) -> bool:

@@ -14,7 +14,7 @@ from unbroken.numerics.job_file import JobFile
 from unbroken.numerics.model import Model, tie_names
 from unbroken.numerics.names import HELD_OUT_SET, layer_name
 from unbroken.preflight.checks.lr_schedules import check_one_rate, summed_rates
-from unbroken.preflight.checks.outside import logged_reads
+from unbroken.preflight.checks.outside import asking_lines, logged_reads
 from unbroken.preflight.fingerprint import (
     EXECUTION_DEFAULTS,
     FORMAT,
@@ -56,7 +56,8 @@ def assemble(
     profile = JobProfile(layers, ties, data_order(job), job.steps, job.clip_norm, aliases, footprint, held)
     profile = msgspec.structs.replace(profile, sparse_dims=sparse_dims(probes), step_readers=readers)
     profile = msgspec.structs.replace(profile, skips_nonfinite=job.on_nonfinite == "skip")
-    profile = msgspec.structs.replace(profile, logged_reads=logged_reads([probe.outside for probe in probes]))
+    outside = [probe.outside for probe in probes]
+    profile = msgspec.structs.replace(profile, logged_reads=logged_reads(outside), asking_lines=asking_lines(outside))
     settings = _settings(job, probes) | dict.fromkeys(_reordered_mixtures(model), "read whole")
     identity = JobIdentity(FORMAT, file.arithmetic, profile.order, settings, rates, held, first_revision=REVISION)
     bits = BitsIdentity(*model.device.describe(), kernels, examples, {name: p.digest for name, p in by_name.items()})
