@@ -1,6 +1,9 @@
 """Each entry of a `state_dict` is matched both ways, in an import and in a fork. The judge is a plain loop."""
 
+import os
+import shutil
 from collections.abc import Callable
+from itertools import permutations
 from pathlib import Path
 from typing import Any
 
@@ -195,6 +198,37 @@ def test_reads_count_only_if_the_folder_has_stayed_the_same(tmp_path: Path, is_c
         (tmp_path / ".metadata").write_bytes(metadata)
     with pytest.raises(Refused, match="saved to again"), reader.one_save():
         reader.read_one("model.head.bias")
+
+
+def save_in_two_files(loop: Loop, folder: Path) -> list[Path]:
+    dcp.save(loop.state(), storage_writer=dcp.FileSystemWriter(folder, thread_count=2))
+    return [folder / "__0_0.distcp", folder / ".metadata", folder / "__0_1.distcp"]
+
+
+@pytest.mark.parametrize("is_copied", [False, True])
+def test_a_save_that_has_crashed_over_an_earlier_one_is_refused(tmp_path: Path, is_copied: bool) -> None:
+    """The copy has kept the times. Its saves were an hour apart."""
+    *_, written = save_in_two_files(loop := trained(), folder := tmp_path / "latest")
+    loop.train(range(1))
+    *_, of_the_next = save_in_two_files(loop, tmp_path / "next")
+    born = written.stat().st_mtime_ns
+    written.write_bytes(of_the_next.read_bytes())
+    for name, age in (".metadata", 2), ("__0_0.distcp", 1), (written.name, 3600 * 10**9 if is_copied else 3):
+        os.utime(folder / name, ns=(0, born + age))
+    folder = shutil.copytree(folder, tmp_path / "copy") if is_copied else folder
+    with pytest.raises(Refused, match=r"__0_1\.distcp was written after \.metadata .* `touch "):
+        DcpReader(InitFrom(str(folder)))
+    os.utime(folder / ".metadata", ns=(0, (folder / written.name).stat().st_mtime_ns))
+    DcpReader(InitFrom(str(folder)))
+
+
+def test_a_whole_save_may_be_copied_in_any_order(tmp_path: Path) -> None:
+    files = save_in_two_files(trained(), tmp_path / "saved")
+    for number, order in enumerate(permutations(files)):
+        (folder := tmp_path / str(number)).mkdir()
+        for file in order:
+            shutil.copy(file, folder)
+        DcpReader(InitFrom(str(folder)))
 
 
 def test_a_hook_of_the_model_that_converts_a_weight_is_never_passed_over(forks: Forks, tmp_path: Path) -> None:

@@ -7,6 +7,7 @@ import io
 import os
 import pickle
 import re
+import shlex
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -17,6 +18,7 @@ from warnings import catch_warnings
 import torch
 import torch.distributed.checkpoint as dcp
 
+from unbroken.agent.init_from.dcp.crashed_saves import file_of_a_later_save
 from unbroken.agent.init_from.dcp.folder import METADATA, id_of, read_metadata
 from unbroken.agent.init_from.parent import refusal
 from unbroken.comm.settings import InitFrom
@@ -52,6 +54,13 @@ class DcpReader:
                 self._within[".".join(map(str, path[:depth]))][entry] = path[depth:]
         self._files = sorted({METADATA, *(place.relative_path for place in metadata.storage_data.values())})
         self._stamps = self._current_stamps()
+        if later := file_of_a_later_save(flag.directory, self._files):
+            raise refusal(
+                flag,
+                f"{later} was written after {METADATA} and other files were not, as when a later save is under way "
+                "or has crashed. The folder would then mix two steps, so give another. If it is a whole copy, first "
+                f"do `touch {shlex.quote(str(Path(flag.directory, METADATA)))}`.",
+            )
         self._storage = _KnownMetadata(flag.directory, metadata)
         self.optimizer_state = defaultdict[str, dict[str, str]](dict)
         """By a parameter's name, the entry for each key of its state."""
