@@ -6,6 +6,7 @@ from pathlib import Path
 import numpy
 import pytest
 
+from tests.support.harness import ROOT, sets, unbroken
 from unbroken.data import TokenShards
 from unbroken.data.flat_tokens import refuse_unless_flat
 from unbroken.errors import Refused
@@ -74,11 +75,36 @@ def test_the_offsets_of_documents_are_no_shard(tmp_path: Path, lengths: list[int
         TokenShards(tmp_path / "*.bin", 8, dtype)
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="journal/bugs/sound-shards-look-misread.md")
 def test_lines_of_one_form_are_tokens(tmp_path: Path) -> None:
     terms = numpy.random.default_rng(0).integers(100, 500, (2000, 2))
     (path := tmp_path / "a.bin").write_text("".join(f"{left}+{right}={left + right}\n" for left, right in terms))
     assert len(TokenShards(path, 12, "uint8"))
+
+
+@pytest.mark.parametrize("dtype", ["uint16", "uint32"])
+def test_a_table_of_numbers_is_tokens(tmp_path: Path, dtype: str) -> None:
+    tokens = numpy.random.default_rng(0).integers(15, 50_000, (1000, 10, 2))
+    tokens[:, :, 1], tokens[:, -1, 1] = 11, 198  # A comma and a line's end in GPT-2.
+    tokens.astype(dtype).tofile(path := tmp_path / "a.bin")
+    assert len(TokenShards(path, 8, dtype))
+
+
+def test_a_stored_run_resumes_once_it_is_told_to_trust_its_shards(tmp_path: Path) -> None:
+    as_in_a_text(256).astype("uint16").tofile(shard := tmp_path / "a.bin")
+    text = f"""
+from dataclasses import replace
+import torch
+from tests.agent.test_data_check import JOB
+from unbroken.data import TokenShards
+def job(steps=1):
+    layers, loss = [lambda: torch.nn.Embedding(256, 2)], lambda output, target: (output.square().sum(), len(target))
+    return replace(JOB, layers=layers, loss=loss, dataset=TokenShards("{shard}", 8, "uint16"), steps=steps)
+"""
+    words, variables = ("reference", job := tmp_path / "job.py", "--dir", tmp_path / "run"), {"PYTHONPATH": str(ROOT)}
+    job.write_text(text)
+    unbroken(*words, env=variables)
+    job.write_text(text.replace('"uint16"', '"uint16", trust_dtype=True'))
+    assert max(unbroken(*words, "--json", *sets(steps=2), env=variables).bits()) == 2
 
 
 def test_a_tfrecord_is_no_shard() -> None:

@@ -20,6 +20,10 @@ _FEW_BITS, _RANDOM_BITS = 1.0, 7.5
 """Between these, two places are not alike by nature, as constant or evenly spread ones are."""
 _ALIKE = 0.1
 """The share of their values in which two places differ at most, if they are drawn alike."""
+_FEW_ZEROS = 1 / 32
+"""Of ids that are spread evenly below a million, twice as many have an upper half of zero."""
+_LEAST_EXPONENT = 0x30
+"""The highest byte of a float above 1e-9."""
 
 
 def misreading(pieces: Iterable[bytes], dtype: numpy.dtype[Any]) -> str:
@@ -28,7 +32,10 @@ def misreading(pieces: Iterable[bytes], dtype: numpy.dtype[Any]) -> str:
     if len(sample) < _FEWEST_BYTES:
         return ""
     size, data = dtype.itemsize, numpy.frombuffer(sample, numpy.uint8)
-    if wider := [width for width in (8, 4, 2) if width > size and _halves_differ(data, width)]:
+    if size == 1 and _is_a_text(data):  # Its lines may all have one form.
+        return ""
+    widths = [width for width in (8, 4, 2) if width > size and _halves_differ(data, width)]
+    if wider := [width for width in widths if not _has_separators(data, width)]:
         return f"their ids seem to have {wider[0]} bytes each, or are floats"
     if size == 1:
         return ""
@@ -58,6 +65,24 @@ def _halves_differ(data: numpy.ndarray, width: int) -> bool:
         return False
     parts = numpy.array_split(data.reshape(-1, width), _PARTS)
     return all(excess(part) / whole > 0.25 or len(numpy.unique(part, axis=0)) == 1 for part in parts)  # Or padding.
+
+
+def _is_a_text(data: numpy.ndarray) -> bool:
+    """Wider ids would have control characters among their bytes."""
+    return bool(((data >= ord(" ")) | numpy.isin(data, list(b"\t\n\r"))).all())
+
+
+def _has_separators(data: numpy.ndarray, width: int) -> bool:
+    """Whether the more uniform half of each word is a token of its own, as the comma in a table of numbers is.
+
+    Such a half of a wider id is often zero, and that of a float has its exponent.
+    """
+    if width == 2:  # The upper bytes of ids may be spread evenly.
+        return False
+    halves = data.view(f"<u{width // 2}").reshape(-1, 2).T
+    uniform = min(halves, key=lambda half: len(numpy.unique(half)))
+    is_small = uniform >> (4 * width - 8) < _LEAST_EXPONENT
+    return bool(numpy.mean(uniform == 0) < _FEW_ZEROS and numpy.mean(is_small) > 1 - _FEW_ZEROS)
 
 
 def _shares(data: numpy.ndarray, width: int) -> list[numpy.ndarray]:

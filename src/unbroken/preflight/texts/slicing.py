@@ -47,6 +47,8 @@ def idle_nodes(
                 idle.update(keyword for keyword in node.keywords if keyword.arg in _PERMISSIONS)
             case ast.Call(func=ast.Name(id="replace") | ast.Attribute(attr="replace")):
                 idle.update(keyword for keyword in node.keywords if keyword.arg in _ONLY_OF_A_JOB)
+            case ast.keyword(arg="trust_dtype", value=ast.Constant()):  # It only lifts a refusal of `TokenShards`.
+                idle.add(node)
             case ast.Expr(value=ast.Constant()) | ast.Pass():
                 idle.add(node)
             case ast.Assign(targets=[ast.Attribute(attr=name)]) if name in _COMPILER_LIMITS:
