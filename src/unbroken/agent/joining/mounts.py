@@ -10,10 +10,12 @@ from pathlib import Path
 
 import psutil
 
-from unbroken.agent.joining.addresses import is_on_this_machine
 from unbroken.checkpoint.store import StoreError
+from unbroken.comm.etcd_member import Member
 
 _FSTAB, _SYSTEMD_UNITS = Path("/etc/fstab"), Path("/etc/systemd/system")
+_EXPORTS = Path("/var/lib/nfs/etab")
+"""What this machine's NFS server exports."""
 _ROOT, _TEMPORARY = Path("/"), ("/tmp", "/var/tmp")
 
 
@@ -35,18 +37,21 @@ def require_configured_mounts(directory: str) -> None:
 def refuse_a_bare_mount_point(directory: str, etcd: str) -> None:
     """Raises `StoreError` for a host of several machines whose --dir would begin in an empty folder of its own disk.
 
-    That is how a mount looks that a script has yet to make. Nobody mounts a store in a folder for temporary files.
+    That is how a mount looks that a script has yet to make. Nobody mounts a store in a folder for temporary files,
+    and a host that exports the folder has the store itself.
     """
-    if directory.startswith("s3://") or is_on_this_machine(etcd):
+    if directory.startswith("s3://") or all(map(_is_loopback, etcd.split(","))):
         return
     path = Path(os.path.realpath(directory))
     if any(path.is_relative_to(os.path.realpath(folder)) for folder in (tempfile.gettempdir(), *_TEMPORARY)):
         return
+    if any(path.is_relative_to(_unescaped(fields[0])) for fields in map(str.split, _lines(_EXPORTS)) if fields):
+        return
     with suppress(OSError):  # The store reports a path that cannot be read.
         folder = next(folder for folder in (path, *path.parents) if folder.exists())
-        if folder.stat().st_dev == _ROOT.stat().st_dev and not any(folder.iterdir()):
+        if folder.stat().st_dev == _ROOT.stat().st_dev and not any(files for _, _, files in os.walk(folder)):
             raise StoreError(
-                f"{folder} is an empty folder on this machine's own disk, and etcd is on another machine: check that "
+                f"{folder} is an empty folder on this machine's own disk, and etcd is on the network: check that "
                 f"the store is mounted. To begin a run on this disk, first do `touch {folder / '.not-a-mount'}`."
             )
 
@@ -64,12 +69,21 @@ def _configured_mounts() -> Iterator[tuple[Path, Path]]:
     """Each mount point, with the file that names it. A systemd unit counts only if it is enabled."""
     for fields in map(str.split, _lines(_FSTAB)):
         if len(fields) > 1 and not fields[0].startswith("#") and fields[1].startswith("/"):
-            point = re.sub(r"\\([0-7]{3})", lambda escape: chr(int(escape[1], 8)), fields[1])
-            yield Path(point), _FSTAB
+            yield Path(_unescaped(fields[1])), _FSTAB
     for unit in (*_SYSTEMD_UNITS.glob("*.wants/*.mount"), *_SYSTEMD_UNITS.glob("*.requires/*.mount")):
         for name, _, point in (line.partition("=") for line in _lines(unit)):
             if name.strip() == "Where":
                 yield Path(point.strip()), unit
+
+
+def _unescaped(field: str) -> str:
+    return re.sub(r"\\([0-7]{3})", lambda escape: chr(int(escape[1], 8)), field)
+
+
+def _is_loopback(endpoint: str) -> bool:
+    with suppress(OSError):
+        return socket.gethostbyname(Member(endpoint.strip(), "").address[0]).startswith(("127.", "0."))
+    return False
 
 
 def _lines(file: Path) -> list[str]:
