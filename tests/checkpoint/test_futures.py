@@ -15,7 +15,11 @@ from unbroken.checkpoint import catalog
 from unbroken.checkpoint.records import checked_json
 from unbroken.checkpoint.records.logs import Evidence, read_evidence
 from unbroken.checkpoint.store import open_store
+from unbroken.job import load_job
+from unbroken.numerics import reference
+from unbroken.numerics.model import empty_model
 from unbroken.observe.promises import Promise
+from unbroken.observe.replay import _contradictions
 from unbroken.observe.verify import verify
 
 JOB = """
@@ -163,6 +167,7 @@ def test_a_resume_may_choose_its_decay(tmp_path: Path, name: str) -> None:
     whole = train(tmp_path, decayed, name="whole", steps=14)
     assert [step["metrics"] for step in resumed.all("step")] == [step["metrics"] for step in whole.all("step")[8:]]
     assert "changed lr_scheduler after step 8" in assert_like_the_reference(tmp_path / "run", tmp_path / "whole")
+    unbroken("replay", tmp_path / "run", "--step", 9, "--from-save", 4)
     gone_back = train(tmp_path, decayed, "--from-save", 4, steps=14)
     assert min(gone_back.bits()) == 5 and "changes" not in warnings_of(gone_back)
     assert_like_the_reference(tmp_path / "run", tmp_path / "whole")
@@ -203,6 +208,21 @@ def test_a_checkpoint_s_next_rate_follows_steps_from_a_file_of_settings(tmp_path
         (tmp_path / "settings.json").write_text(f'{{"steps": {steps}}}')
         train(tmp_path, text, name=name)
     assert_like_the_reference(tmp_path / "run", tmp_path / "whole")
+
+
+def test_replay_compares_the_moments_of_a_worker_with_an_earlier_schedule(tmp_path: Path) -> None:
+    """The worker has a wrong moment after its last update, which no weight shows yet."""
+    (job := tmp_path / "job.py").write_text(JOB)
+    model = empty_model(load_job(job, []))
+    *_, (step, before, after, _) = reference.train(model)
+    sound = Evidence("worker", 8, 1, before, after, {}, {}, learned=model.learned_hashes(after))
+    assert not list(_contradictions(step, after, [sound], model, rescheduled=2))
+    moment = next(tensor for name, tensor in model.layer_states["1"].state().items() if name.endswith("exp_avg"))
+    moment.neg_()
+    flawed = replace(sound, after=model.digests(), learned=model.learned_hashes(after))
+    moment.neg_()
+    (found,) = _contradictions(step, model.digests(), [flawed], model, rescheduled=2)
+    assert found == "worker had a different state of layer 1"
 
 
 def test_all_three_change_at_once_and_the_tools_follow(tmp_path: Path) -> None:

@@ -18,7 +18,7 @@ from unbroken.device.interface import Device, default_device
 from unbroken.numerics import fixed_point
 from unbroken.numerics.after_step import AfterStep
 from unbroken.numerics.constants import Constants
-from unbroken.numerics.digests import NOTES, Digests, combine, state_hash
+from unbroken.numerics.digests import NOTES, Digests, combine, digest, state_hash
 from unbroken.numerics.extra_state import ExtraState
 from unbroken.numerics.state import EXTRA, State, hashing, read_json, storable, write_json
 from unbroken.numerics.tensors import PassKind, is_block
@@ -85,6 +85,9 @@ class LayerState:
     """For a tied weight: the `hook_numbers` of the hooks that the job's `optimizer` has registered on it."""
     hashes: dict[Place, str] = field(init=False, default_factory=dict)
     """Of its large tensors, when they were last hashed."""
+    _last_hashes: dict[str, str] = field(init=False, default_factory=dict)
+    _learned: set[str] = field(init=False, default_factory=set)
+    """Those of all tensors by name, and the names that go into `learned_hash`."""
     cleared_passes: set[PassKind] = field(init=False, default_factory=set)
     """For `Model.check_pass`: the kinds of pass whose trial has added no gradient, here or on a snapshot's sender."""
     doubtful_passes: set[PassKind] = field(init=False, default_factory=set)
@@ -311,6 +314,18 @@ class LayerState:
         states = [state for optimizer in self.update.optimizers for state in optimizer.state.values()]
         return {place_of(value) for state in states for value in state.values() if _is_large(value)}
 
+    def learned_hash(self) -> str:
+        """Of the weights, the buffers and the optimizers' moments, as last hashed. No scheduler's state is in it."""
+        return digest("".join(sorted(self._last_hashes[name] for name in self._learned)).encode())
+
+    def note_hashes(self, state: State, hashes: dict[str, str]) -> None:
+        """An optimizer's tensors may have other names under another scheduler, so they are known by their shapes."""
+        if hashes.keys() != self._last_hashes.keys():
+            shapes = {weight.shape for weight in self.parameters.values() if weight.numel() > 1}
+            moments = (name for name, t in state.items() if t.is_floating_point() and (t.ndim > 1 or t.shape in shapes))
+            self._learned = {*moments, *self.parameters, *self.buffers()} & hashes.keys()
+        self._last_hashes = hashes
+
     def digests(self) -> Digests:
         return hash_states([self], self.device)[0]
 
@@ -353,7 +368,8 @@ def hash_states(layer_states: Collection[LayerState], device: Device, trusted: C
     with hashing(states):
         for (own, name, _), hashed in zip(due, device.hash_tensors([tensor for _, _, tensor in due]), strict=True):
             own[name] = hashed
-    for layer_state, large, own in zip(layer_states, places, hashes, strict=True):
+    for layer_state, state, large, own in zip(layer_states, states, places, hashes, strict=True):
+        layer_state.note_hashes(state, own)
         layer_state.hashes = {at: own[name] for name, at in large.items()}
     return [
         Digests(weights=combine({name: own[name] for name in layer_state.parameters}), state=state_hash(own))

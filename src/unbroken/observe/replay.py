@@ -68,7 +68,7 @@ def replay(directory: str, file: JobFile, number: int, from_save: int | None, sh
     for step, before, after, result in train(model, start):
         totals = result.loss, result.grad_norm, result.count
         new = Stepped(0, result.step, *totals, model_hash(after), 0, result.examples, metrics=result.metrics)
-        found = list(_contradictions(step, after, evidence[new.step], model.in_graphs(), rescheduled))
+        found = list(_contradictions(step, after, evidence[new.step], model, rescheduled))
         if differing := history_checks.differences(new, reports.get(new.step, new)):
             found.insert(0, f"replay and history: {differing}")
         if found and new.step == 1 and run.origin and preflight.revision < 4:
@@ -157,13 +157,14 @@ def _refuse_other_inputs(store: Store, model: Model, preflight: PreflightResult,
 
 
 def _contradictions(
-    step: Step, after: Mapping[str, Digests], evidence: list[Evidence], in_graphs: tuple[str, ...], rescheduled: int
+    step: Step, after: Mapping[str, Digests], evidence: list[Evidence], model: Model, rescheduled: int
 ) -> Iterator[str]:
     """Where a worker's own log disagrees with the replay. This identifies the worker that miscalculated.
 
-    Only the weights are comparable for format 2, and for the generations below `rescheduled`, which had another
-    `lr_scheduler`.
+    The whole state is not comparable for format 2, nor for the generations below `rescheduled`, which had another
+    `lr_scheduler`. That leaves the weights, and what a worker has logged as `learned`.
     """
+    in_graphs, learned = model.in_graphs(), model.learned_hashes(after)
     for record in evidence:
         for batch, loss in sorted(record.losses.items()):
             if loss != (correct := step.losses.get(batch)):
@@ -173,6 +174,7 @@ def _contradictions(
             describe_state(name)
             for name, digests in record.after.items()
             if (digests.weights != after[name].weights if name in older else digests != after.get(name))
+            or (name in learned and record.learned.get(name, learned[name]) != learned[name])
         ]:
             yield f"{record.worker} had a different state of {', '.join(differing)}"
 

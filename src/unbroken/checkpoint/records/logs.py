@@ -51,6 +51,8 @@ class Evidence(msgspec.Struct, frozen=True):
     """The layer states that numerics/update/graph.py saves. Format 2 gave the same state another hash."""
     is_fully_checked: bool = False
     """Whether the step ran with `--checks all`."""
+    learned: dict[str, str] = {}
+    """With an `lr_scheduler`: each layer state's `learned_hash` after the update, which another scheduler gives too."""
 
 
 class Log:
