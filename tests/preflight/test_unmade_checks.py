@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 from functools import partial
+from pathlib import Path
 from typing import Any
 
 import pytest
@@ -12,6 +13,8 @@ from tests.cutting import test_late_branches as late_branches
 from tests.jobs import modules
 from tests.preflight.test_mean_loss import job_with, tokens
 from tests.support import inprocess
+from tests.support.harness import JOBS, sets, unbroken
+from tests.support.preflight import outcomes
 from unbroken.errors import Refused
 from unbroken.job import Job
 from unbroken.numerics.model import empty_model
@@ -123,3 +126,16 @@ def test_a_wide_loss_that_pairs_the_halves_of_its_batch_is_no_mean() -> None:
         return -nn.functional.logsigmoid(margins).sum(), len(target) // 2
 
     assert inprocess.probe(replace(job_with(loss), layers=[partial(nn.Linear, 3, 8), partial(nn.Linear, 8, 12_000)]))
+
+
+def test_a_crash_in_the_check_of_the_evaluation_refuses_the_job() -> None:
+    cases = {"as it is": {"case": "crash"}, "declared": {"case": "crash", "is_declared": True}}
+    found = outcomes(JOBS / "unchecked.py", cases)
+    assert found["as it is"][0] == 2 and '`unchecked=["check of the evaluation"]`' in found["as it is"][1]
+    assert found["declared"] == (0, "")
+
+
+def test_a_reference_refuses_a_collate_that_runs_a_program(tmp_path: Path) -> None:
+    words = "reference", JOBS / "unchecked.py", "--dir", tmp_path, "--json"
+    assert "reads from another program" in unbroken(*words, *sets(case="program"), status=2).errors
+    assert unbroken(*words, *sets(case="program", is_declared=True)).all("finished")

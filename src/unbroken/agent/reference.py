@@ -11,6 +11,7 @@ import msgspec
 
 from unbroken import events
 from unbroken.agent.checking import older_runs
+from unbroken.agent.checking.preflight_runner.data_check import refuse_unpinnable
 from unbroken.agent.checking.preflight_runner.runner import open_profiled, preflight
 from unbroken.agent.checking.preflight_runner.subprocesses import NoAnswer, in_child
 from unbroken.agent.init_from import start as init_from
@@ -84,6 +85,8 @@ def reference(
         store = patient(store, START_DEADLINES * _STORE_DEADLINE)
         _refuse_a_run_s_directory(store, directory)
         preflight = older_runs.guarded(preflight, store, directory)
+        if preflight.profile.has_own_collate:  # No pin of an example covers what that fetches itself.
+            refuse_unpinnable(file, preflight, store, directory)
         data = LoneWatch(directory)
         job = open_profiled(
             file, preflight, math.inf, worker_share(file.arithmetic.device, 1), restarted=False, watch=data
@@ -167,7 +170,7 @@ def reference(
                 report(events.Warned(now, warning))
                 warned = True
             seen = before, after, step.examples, {} if result.skipped else step.losses, model.in_graphs()
-            evidence.append(Evidence("reference", result.step, generation, *seen))
+            evidence.append(Evidence("reference", result.step, generation, *seen, learned=model.learned_hashes(after)))
             figures = result.loss, result.grad_norm, result.count, model_hash(after), now - began
             inputs = result.data, result.rates, recorded.held_out, result.rates_from
             event = events.Stepped(now, result.step, *figures, result.examples, None, *inputs, metrics=result.metrics)

@@ -95,6 +95,7 @@ class JobProfile(msgspec.Struct, frozen=True):
     hashing_is_agreed: bool = False
     """Whether the run has chosen what it hashes of a batch, so that a hash may be compared with a later one."""
     skips_nonfinite: bool = False
+    has_own_collate: bool = False
     step_readers: tuple[int, ...] = ()
     """The layers whose passes call `current_step()`. The first and the last include the load and the loss."""
     logged_reads: tuple[str, ...] = ()

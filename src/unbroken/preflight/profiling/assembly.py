@@ -56,6 +56,7 @@ def assemble(
     profile = JobProfile(layers, ties, data_order(job), job.steps, job.clip_norm, aliases, footprint, held)
     profile = msgspec.structs.replace(profile, sparse_dims=sparse_dims(probes), step_readers=readers)
     profile = msgspec.structs.replace(profile, skips_nonfinite=job.on_nonfinite == "skip")
+    profile = msgspec.structs.replace(profile, has_own_collate=job.collate is not None)
     outside = [probe.outside for probe in probes]
     profile = msgspec.structs.replace(profile, logged_reads=logged_reads(outside), asking_lines=asking_lines(outside))
     settings = _settings(job, probes) | dict.fromkeys(_reordered_mixtures(model), "read whole")

@@ -28,7 +28,7 @@ from unbroken.checkpoint.records.fingerprints import HashList
 from unbroken.checkpoint.records.pins import Baseline
 from unbroken.checkpoint.records.run import read_bits
 from unbroken.checkpoint.records.texts import first_future
-from unbroken.checkpoint.store import StoreError, open_store
+from unbroken.checkpoint.store import Store, StoreError, open_store
 from unbroken.checkpoint.store.timeouts import for_host
 from unbroken.data.data_paths import DataPaths
 from unbroken.data.example_pins import survey_examples
@@ -59,8 +59,9 @@ from unbroken.job import EXAMPLES, PAST_STEPS, Job, way_on
 from unbroken.numerics.digests import digest
 from unbroken.numerics.fork_start import with_fork_start
 from unbroken.numerics.future import Part, replaced_parts
+from unbroken.numerics.job_file import JobFile
 from unbroken.numerics.revision import with_revision
-from unbroken.preflight.fingerprint import Samples, example_of
+from unbroken.preflight.fingerprint import PreflightResult, Samples, example_of
 
 K = TypeVar("K")
 
@@ -119,6 +120,19 @@ def check_inputs(role: DataCheckRole, timeout: float, answer: int, early: Loaded
         report(DataFinding("differs", str(error)))
     else:
         report(DataFinding("passed", plan=plan))
+
+
+def refuse_unpinnable(file: JobFile, preflight: PreflightResult, store: Store, directory: str) -> None:
+    """For `reference`, which pins its data itself. Makes a starting host's trial loads in a child."""
+    recorded = InputCheck(store, None, lambda _: None)
+
+    def try_loads() -> list[None]:
+        loaded = load_noting_inputs(file, preflight.older_run)
+        job = with_fork_start(with_revision(loaded.job, preflight.revision), recorded.fork_start)
+        DataCheck(recorded, loaded._replace(job=job), Samples(), math.inf, False, directory)
+        return []
+
+    list(in_child(lambda: "the data set", try_loads, None, 1, math.inf))
 
 
 class DataCheck:

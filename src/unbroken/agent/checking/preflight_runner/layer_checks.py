@@ -27,7 +27,7 @@ from unbroken.agent.checking.preflight_runner.subprocesses import (
 from unbroken.device.arithmetic import LAST_UNCOMPARED
 from unbroken.errors import JobFailed, Refused
 from unbroken.job import Job
-from unbroken.numerics.batches import held_out
+from unbroken.numerics.batches import held_out, load_held_out
 from unbroken.numerics.data_order import HeldOut
 from unbroken.numerics.model import empty_model, tie_names
 from unbroken.numerics.names import layer_name
@@ -199,20 +199,29 @@ def _try_counters(job: Job, index: int, probed: Probed, limits: Limits) -> str:
 
 
 def _try_held_out(job: Job, held: HeldOut, layers: set[int], limits: Limits) -> str:
-    """A failed load, a hang or a crash is left for the first evaluation, with the warning that this returns."""
+    """A load that fails, hangs or crashes is left for the first evaluation, with the warning that this returns."""
 
     def check() -> Iterator[None]:
+        model = empty_model(job, log.announce)
+        load_held_out(model, 0, "in an evaluation")
+        yield None
         try:
-            check_held_out(empty_model(job, log.announce), held, layers)
+            check_held_out(model, held, layers)
         except JobFailed as error:
             if not is_of_a_load(error):
                 refuse_unless_declared(job, Check.EVALUATION, str(error))
             raise
-        yield None
 
-    try:
-        with closing(CallLog()) as log:
-            list(replace(limits, log=log).subprocess(lambda _: "an evaluation", check, Any).items())
-    except JobFailed as error:
-        return skipped("the check of the evaluation", error)
+    for is_last in (False, True):  # The machine may have killed the first, or have been frozen.
+        loads: list[None] = []
+        try:
+            with closing(CallLog()) as log:
+                loads.extend(replace(limits, log=log).subprocess(lambda _: "an evaluation", check, Any).items())
+        except JobFailed as error:
+            if isinstance(error, NoAnswer) and loads:
+                if not is_last:
+                    continue
+                refuse_unless_declared(job, Check.EVALUATION, str(error))
+            return skipped("the check of the evaluation", error)
+        break
     return ""
