@@ -2042,3 +2042,14 @@ What followed:
 - The two raised limits stay. Both only tell a hang from a slow machine, and the slow loads had run into theirs in a CI beside other work.
 
 No independent reader has seen these answers.
+
+## Edits on a server
+
+[The fix](bugs/served-examples-depend-on-the-past.md) stops a run whose checker gets another example than its first load gave. Two tests of `tests/data/test_late_reads.py` expected the old excuse.
+
+| test | change |
+|---|---|
+| `test_a_spot_check_that_is_first_to_get_an_edited_example_blames_no_worker` | It expected exit 2 in the next epoch. It now has one epoch, and expects exit 1, both causes in the message, and no eviction. |
+| `test_an_edited_example_on_a_server_stops_the_run` | Its checker is given the old examples for the steps before the edit, so that it does not race with the worker. The assertions are the same. |
+
+`test_so_it_does_if_a_script_makes_the_mount` now expects a host with a member of etcd to wait, where it expected it to begin.

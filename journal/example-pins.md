@@ -12,13 +12,16 @@ An example's pin is its hash when it is loaded as in step 1 with one fixed seed.
 | | **Take the step's own load, unless it has drawn or asked for the step.** | Chosen. The generators are compared with a new seeding, unless the hash is the known pin. |
 | An example takes the seed itself, or has uninitialised padding. | **A start loads 16 examples under two seeds.** | If one differs without a draw, all are loaded twice. |
 | Objects within examples | **Hash a second copy.** | Hashing makes an image decode itself, which `collate` could notice. Paths do not count. If two processes differ, only the rest of the example is pinned. |
-| `collate` writes into examples that the data set keeps, or they share a tokenizer with a cache. | **Leave out what two loads share.** | The first version stopped such a job in its second epoch, as an independent tester found. Stored examples are pinned as memory. |
+| `collate` writes into examples that the data set keeps, or they share a tokenizer with a cache. | **Leave out what two loads share.** | The first version stopped such a job in its second epoch, as an independent tester found. The second gave stored examples [no pins](bugs/stored-examples-get-no-pins.md). |
+| | Give `collate` copies. | Not built. A `collate` that appends to a row would then differ from the plain loop in silence. |
+| | Pin what `collate` leaves, or remember its hashes. | Not built. The first fails if it pads by the batch, and the second if the data set fills the row anew. |
+| | **Pin a stored example until `collate` has changed that very container.** | Chosen. |
 | `collate` reads the files. | Pin a lone example's batch. | It had hung a `collate` that searches for a partner. |
 | | **A path within an example pins that file.** | Chosen. |
 
 A checker that gets another example than the pinned one takes that for an edit, and blames nobody. Once every example had a pin, that hid a data set whose examples depend on what it loaded before: in the first epoch the wrong load is itself the pin.
 `test_a_job_that_becomes_inexact_is_stopped_within_100_steps` caught it. So on a worker's own host, only an earlier step's pin excuses a difference. Another host may have another copy of the data, and is excused as before.
-So is a job with `unpinned=["examples"]`, whose server may change an example at any time. In its first epoch, such a data set's dependence on its past can still go unnoticed.
+A job with `unpinned=["examples"]` was excused too, [and no longer is](bugs/served-examples-depend-on-the-past.md).
 
 ## What the rule deleted
 
@@ -29,7 +32,7 @@ The plan was to delete the watch on folders too. It stays, and can now only add 
 ## What remains
 
 - Of more than a million examples, a fixed sample of a million is pinned. An example that draws is pinned by one draw, and one that asks for the step by step 1. The rest depends on the pins of files.
-- Examples that the data set keeps, and gives to the job's own `collate`, have no pins. If it loads them only at their first use, that leaves the pins of files.
+- An object that the data set keeps, and that is no dictionary or list, is pinned only as memory and by its files.
 - We first dropped the count for `collate` too, and an independent reader objected: a job that had been refused was now unpinned. So a `collate` that reads over 32 bytes in C, from no file that is known, is refused again. One that also opens a file in Python passes, as it did.
 
 ## Cost
@@ -50,4 +53,4 @@ With the first version, two workers on three cores of an overloaded machine had 
 | 1,024 examples, width 64, first epoch | 102 to 141 ms | 209 to 285 ms |
 | the same, later epochs | 83 to 116 ms | 91 to 113 ms |
 
-So a job that does little else than load is up to twice as slow in its first epoch. In that epoch each decision and each step's event also carry about 30 bytes for each new pin. That was not measured with many workers.
+So a job that does little else than load is up to twice as slow in its first epoch. In that epoch each decision also carries [15 bytes for each new pin](bugs/pins-swell-a-large-run-s-messages.md).

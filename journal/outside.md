@@ -19,6 +19,21 @@ The data set and `collate` are not read. A loader that retries until a deadline 
 | Only try the later layers with made-up weights, after a spot check has seen a write. | Built too. It needs no reading, but the step has counted by then. |
 | **Count a write if it has run, or if the input, the step or a draw decides whether it does.** | Chosen. Constant keys and attributes are told apart, so a log may share a dictionary with a setting. |
 
+## Flags and held clocks
+
+These were [left at first](bugs/layer-acts-on-a-flag.md), since each looks like a cache.
+
+| value | option | result |
+|---|---|---|
+| whether a file exists | Refuse the layer. | Not built. It would refuse an optional file, and each switch for debugging that the reading misjudges. |
+| | Take a file that appears within its step for the job's own. | Not built. A user's `touch` nearly always falls within a step. |
+| | **Pin the answer, unless it decides a write of a file.** | Chosen. |
+| a global of all layers | Refuse a write that depends on a tensor's values. | Not built. A rotary table grows by the largest position. |
+| | **Refuse if the pass acted on it without setting it, and no kept value guards the write.** | Chosen. A cache asks whether it is filled, and a flag does not. |
+| a held clock | **Search what the layer can reach for the clocks themselves.** | Chosen. The search is that for counts. |
+
+The first rules also [refused four layers that only log](bugs/layers-that-only-log-are-refused.md). So the reading now follows single items of a dictionary, and single results of a function.
+
 ## Wrong guesses
 
 - To keep the start quick, the code of PyTorch and transformers is not parsed. `super().forward(x)` then resolved only to the layer's own `forward`, and the value was lost on its way through. Such a call now passes its arguments on.
@@ -31,8 +46,8 @@ The exemption of every short text from the pins. And one of two tests for "this 
 
 ## What remains
 
-- A clock that a library reads for the layer, and a file of which the layer asks only whether it exists. To refuse the second would refuse every cache on a disk.
-- A global that the reader may set too, and an object that layers share through their builders. Only a spot check finds those.
+- A clock that a library reads for the layer. A flag that is found by listing a folder, or that also decides a write of a file.
+- A global that is set by its own old value, as a running maximum is, and an object that layers share through their builders. Only a spot check finds those.
 
 ## Cost
 

@@ -11,10 +11,10 @@ The preflight ignored an error of the job's in over thirty places, mostly [witho
 | check | another way |
 |---|---|
 | of counts, overlap and added gradients, after the update | a new build, without the update |
-| of hooks on weights | sparse gradients |
+| of hooks on weights | sparse gradients, or smaller ones |
 | of the loss | an output that has a graph |
 | the plain loop | copies between the layers, as before |
-| of the evaluation | none |
+| of the evaluation | none. A hang or a crash in a layer gets a second attempt too. |
 
 An error in a load refuses nothing, since its step fails too.
 
@@ -29,8 +29,8 @@ Six places that ignored an error, and the warning for the plain loop.
 - The trial for added gradients in the later layers of a cut module whose `forward` hooks an activation. The replay notices that `register_hook` is wrapped. We first refused there, which would have hit every hook that logs.
 - A trial within a step that raises. To stop there, we would first have to tell a transient error from a lasting one.
 - A hang or a crash in the trial of counts gives a warning. We first refused there, and a sound layer of the tests crashed on a false count.
-- A hang or a failed load in the check of the evaluation gives a warning.
-- `reference` pins its examples, but does not look for a `collate` that runs a program, or for a client in C.
+- A held-out load that fails or hangs gives a warning. The first evaluation meets it before step 1 counts.
+- `reference` makes a host's trial loads only for a job with its own `collate`. Without one, it pins the examples from a client in C, where `run` refuses them.
 
 ## A guess needs a second computation
 

@@ -16,10 +16,11 @@ Each `join` also notes the last entry of the ledger on its own disk. If etcd has
 That at first also refused a user who had deleted both the directory and etcd's data, to begin again. So a host that ends in an orderly way notes the mounts that `--dir` lay on.
 If etcd has no entry and the run is gone from those same mounts, no mount is late, and the note is ignored.
 
-A mount that a script makes is in no file. So a host whose etcd is on another machine also waits if `--dir` would begin in an empty folder of its root file system, outside the folders for temporary files. Any file in that folder is the way on.
+A mount that a script makes is in no file. So a host whose etcd is not on loopback also waits if `--dir` would begin in a folder of its root file system that has no file at any depth, outside the folders for temporary files. Any file in that folder is the way on.
+A host that exports the folder over NFS has the store itself, and does not wait. At first every host with a member of etcd was excused in its place, and an empty subfolder counted as contents.
 A flag would have stayed on every host's line, and switched the check off for good. The wider rule, that no `join` begins a run on the root file system without a flag, refuses every cluster on one machine, which the manual has and our own tests are.
 
-**What remains.** A first host that has no note, whose mount is made by a script, and that runs a member of etcd or has other files in the mount point. It sees just what the first host of a new cluster sees, or of one that was given a backup, and both must train.
+**What remains.** A first host that has no note, whose mount is made by a script, and that reaches etcd on loopback or has other files in the mount point. It sees just what the first host of a new cluster sees, or of one that was given a backup, and both must train.
 [Its run gives way](late-mount-begins-a-second-run.md) as soon as a host with the real one starts. It does not if it has ended by
 then, or if a second `join` has shared its directory, and a host that resumed an old copy gives way only if it has not yet saved as far as the real run.
 Make the service wait for the mount, as with systemd's `RequiresMountsFor`.

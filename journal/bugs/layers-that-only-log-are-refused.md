@@ -1,6 +1,6 @@
 # Four layers that only log or guard are refused
 
-Severity: broken promise. Status: open.
+Severity: broken promise. Status: fixed.
 
 **How it showed.** Each of these trained with 0.4.0, and now needs the `unchecked` that its refusal names:
 
@@ -11,9 +11,10 @@ Severity: broken promise. Status: open.
 
 **Found by.** An independent tester of [the rule on outside state](../outside.md) and of [checks that could not run](../unmade-checks.md).
 
-**Cause.** The rule on outside state seems not to tell a call's two results apart, or the keys that `update` writes. The hooks meet a trial's made-up gradients, and a check that raises now refuses.
+**Cause.** The rule on outside state did not tell a call's two results apart, or the keys that `update` writes. The hooks meet a trial's made-up gradients, and a check that raises now refuses.
 For the last, the retry with a sparse gradient also hides the hook's own error.
 
-**Fix.** None yet.
+**Fix.** The reading tells a function's results apart by their places, and the items of `update` by their keys.
+A hook that raises on a gradient of zeros gets a small one, and passes if it leaves that alone. A hook that raises on an extreme gradient gets milder ones, so a threshold below its guard is still found. If all trials raise, the first error is shown.
 
-**Test.** None yet, since the first two causes are not confirmed.
+**Test.** `test_logs_caches_and_patient_loaders_are_not_refused` and `test_a_hook_that_guards_is_still_tried_for_a_threshold` in `tests/preflight/test_outside.py`

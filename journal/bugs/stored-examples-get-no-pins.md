@@ -1,0 +1,15 @@
+# A data set that kept its dictionaries got no pins of examples
+
+Severity: wrong answer. Status: fixed.
+
+**How it showed.** A data set read files in C, kept its latest dictionaries in a cache, and had its own `collate`. A file was edited in the fourth epoch. `run` trained on it, and exited 0.
+
+**Found by.** The author of [the pins](../example-pins.md), by reading. We then showed it.
+
+**Cause.** `collate` may write into such a dictionary, which looks like an edit in the next epoch. So these examples were left out altogether.
+
+**Fix.** Each process hashes a stored example before and after `collate`, and pins it until that has changed it. The same run now exits 2, and names the example.
+
+**Cost.** Two more hashes for each stored example. Where `collate` does write, examples that draw random numbers have no pins, and nor have stored objects that are no dictionaries or lists.
+
+**Test.** `test_an_edit_is_found_if_the_data_set_keeps_its_dictionaries` and `test_collate_may_change_a_row_that_is_several_examples_and_is_filled_anew` in `tests/data/test_example_pins.py`
