@@ -27,6 +27,8 @@ class ExampleHash(ShallowDigest):
     def __call__(self, value: object) -> str:
         if type(value) is Tensor and value.layout == torch.strided and not value.is_nested:
             return tensor_digest(value)
+        if type(value) is tuple:  # As below, without the questions.
+            return digest("".join(map(self, value)).encode())
         if type(value) is list and {*map(type, value)} == {int}:  # Token ids, as Hugging Face's `datasets` gives them.
             return digest("".join(map(_digest_of_int, value)).encode())
         if isinstance(value, Tensor) and value.is_nested:

@@ -56,7 +56,7 @@ class ExamplePins:
 
     def note(self, order: DataOrder, position: int, index: int, example: object, asks_for_step: bool) -> None:
         """For `Model.on_example`."""
-        key = "" if self.writes.has_changed(example) else _key_of(self._model, order, index)
+        key = "" if self.writes and self.writes.has_changed(example) else _key_of(self._model, order, index)
         if not (key or self._model.job.collate):
             return
         hashed = ExampleHash(example)
