@@ -242,10 +242,10 @@ The [known issues](../README.md#known-issues) list each open bug. This is what t
 | [The cut is compared with the untouched module](untouched-module.md) | 0.5 s at the start for a tiny GPT, and 5 to 12 s for a Llama of 35 million weights on four busy cores. A model that is not on `meta` must call `init_weights` itself. | `CausalLM` is compared with `from_pretrained` only in the tests. Packing is refused for the 57 types that leak in transformers, and added tokens for four types. Under a root in eval mode, a mode that a library has set is undone in silence. The search of the call stack stays, for stored runs. |
 | [A cut module's state is compared in every pass](state-not-bytecode.md) | **A step takes 1.35 to 1.40 times as long as with a cut by hand,** at width 128, where it took 0.92 to 1.03. The target is 1.05. | The fuzzer ran 800 modules, where the target is 2,000. None was wrong in silence, and 600 of the 605 that keep the contract trained. Compare only what a call leads to. At one point 42 of transformers' types, mostly mixtures of experts, were refused as a `model`. Nobody has counted again, or at 0.4.0. |
 | [`after_step` is sealed](sealed-after-step.md), and [a skip needs a second machine](bugs/skip-needed-a-new-layout.md) | 0.6 ms a step for each router. | A faulty machine that leaves within 32 steps, an update without a witness and a lost finding each have an attempt left, which nobody has made. |
-| [An order owes a step](what-an-order-owes.md), and [shown steps bind a resume](steps-that-were-shown.md) | More exits with 1. | A missing mount is refused only if etcd is on another machine and the folder is empty. Orders have not run with hundreds of hosts. |
-| [One table of the model's state](one-table.md) | A fork on other data needs `--sources new`, and some imports a flag. | `replay` compares only the weights of an earlier schedule's steps. The store is unsigned. A distributed checkpoint that crashed between two ranks passes, unless the optimizer's count shows it. |
+| [An order owes a step](what-an-order-owes.md), and [shown steps bind a resume](steps-that-were-shown.md) | More exits with 1. | A missing mount passes if etcd is on loopback, or the folder has files. Orders have not run with hundreds of hosts. |
+| [One table of the model's state](one-table.md) | A fork on other data needs `--sources new`, and some imports a flag. | [The store is unsigned.](bugs/store-is-unsigned.md) A distributed checkpoint that crashed between two ranks passes if a copy has lost its times. |
 | [Optional work ends no worker](optional-work.md), and every worker copies its whole state | [Within the noise](earlier-state.md), which was over the allowed 3%. Wide groups were not timed. | Hosts and coordinators still die if they cannot start some threads. One of 33 freezes ended with a SIGKILL of unknown origin, and passed later. |
-| [Every example is pinned](example-pins.md), [layers act on nothing outside](outside.md), and [a check that could not run refuses](unmade-checks.md) | Up to twice the first epoch's time for a tiny job that only loads, in its first form. | Two detectors stay, for `collate`. A data set that keeps its dictionaries and has its own `collate` gets no pins of examples, even if it fills them from files later. The pins' bytes in each decision were not measured with many workers. |
+| [Every example is pinned](example-pins.md), [layers act on nothing outside](outside.md), and [a check that could not run refuses](unmade-checks.md) | Up to twice the first epoch's time for a tiny job that only loads, in its first form. | Two detectors stay, for `collate`. Objects that a data set keeps get no pins of examples, unless they are dictionaries or lists. |
 
 - **Independent testers found 26 bugs in 0.4.0, and 17 more in the first fixes,** of which 14 were new with those and 3 trained another model in silence. So each rule needs another tester. Two of the 14 are open, both refusals of sound jobs. **The pins, the rule on outside state and the checks of shards had one tester for 20 minutes, and nobody has tried any fix of those 17.**
 - **src/ has grown from 85,000 to 92,000 lines.** The rules deleted 2,900.
@@ -254,7 +254,7 @@ The [known issues](../README.md#known-issues) list each open bug. This is what t
 - **Three audits of the orders alone gave one finding that is unexplained.** With seed 7503, on S3, the run went on from step 290, which no worker held, with no `restored` event (P5). By reading, a cut-off coordinator undid a step from its own copy, which the checker does not model. Nobody has verified that, so run the seed again.
   Seed 7502 held every promise. In 7501 `stop` exited 1 without need, which is fixed in the simulation, but the seed has not run again.
 - **Not run on this code:** the older reproducers, `make simulate` as a whole, the storms, the whole audit, real hosts, and the timing of local-12 and llama-12 with all fixes.
-- **Leads, from reading:** a layer's setting that equals the id of the job's process is left out of its hash, which can refuse a resume. Also, held-out examples seem to get no pins. Moved data was once refused, with 0.4.0 too, since its examples carried absolute paths.
+- **Leads, from reading:** a layer's setting that equals the id of the job's process is left out of its hash, which can refuse a resume. Also, moved data was once refused, with 0.4.0 too, since its examples carried absolute paths.
   A host that died first in an outage of the store trusts its stale note of shown steps. Clock skew can make a resume after `stop` exit 143.
   With sites, the whole model at times sat on one worker beside four spares. `_relies_on_one_rack` ignores the unnamed rack. `deploy/slurm.sh` restarts no task if `srun` itself exits 1. An unsaved table of 512 MiB costs 75 ms a step.
 

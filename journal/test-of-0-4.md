@@ -5,7 +5,7 @@ The machine was overloaded, so nothing here is a measure of speed.
 
 | what was tried | result |
 |---|---|
-| About 70 layers, losses and data sets that keep state | Twelve counts that `bbf2f81a` refused were accepted, and six kinds of logging were refused. [Two of the counts](bugs/count-acts-unseen-by-the-reading.md) and [one refusal](bugs/count-among-settings-is-refused.md) remain. |
+| About 70 layers, losses and data sets that keep state | Twelve counts that `bbf2f81a` refused were accepted, and six kinds of logging were refused. [Two of the counts](bugs/count-acts-unseen-by-the-reading.md) and [one refusal](bugs/count-among-settings-is-refused.md) remained. |
 | 14 ways to read data from files and servers | A client in Rust that closed its connections was not refused, and an edit went unnoticed. Fixed. |
 | 19 forks with added shards or swapped sources, also of parents that `bbf2f81a` stored | A `ConcatDataset` that grew at both ends repeated examples. So did the advised `--sources same` after a shard in the middle. Fixed. |
 | Forks with changed buffers; three kinds of loss in the ledger | As promised, except for [`evaluate`](bugs/evaluate-ignores-a-lost-ledger-entry.md). |

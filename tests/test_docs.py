@@ -48,12 +48,9 @@ NOT_SOURCE = {"JOB.py", "my_job.py", "DIR/chaos/", "ledger/", "pins/", "saves/"}
 BUGS = [path for path in sorted(ROOT.glob("journal/bugs/*.md")) if path.name != "README.md"]
 OPEN, LIMIT, NO_TEST = "Status: open", "Status: (cannot be fixed|a limit)", r"\*\*Test\.\*\* None yet"
 OPEN_WITHOUT_A_TEST = {
-    "import-of-a-crashed-save.md",
     "store-is-unsigned.md",
     "killed-uploads-leave-parts-on-s3.md",
-    "layers-that-only-log-are-refused.md",
     "plan-is-too-hopeful-on-separate-hosts.md",
-    "served-examples-depend-on-the-past.md",
     "spot-checks-take-memory-beyond-the-plan.md",
     "unexplained-evictions-under-load.md",
 }

@@ -170,10 +170,13 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
-| [An import takes a folder whose save crashed between two ranks](import-of-a-crashed-save.md) | **open** |
+| [An import takes a folder whose save crashed between two ranks](import-of-a-crashed-save.md) | fixed |
 | [Without working checkers, a faulty machine's NaN can skip a sound step](skip-without-working-checkers.md) | fixed |
-| [A layer can act on whether a file exists, or on a global that every layer may set](layer-acts-on-a-flag.md) | open |
-| [A data set that depends on its past can pass the spot checks if its examples come from a server](served-examples-depend-on-the-past.md) | **open** |
+| [A layer can act on whether a file exists, or on a global that every layer may set](layer-acts-on-a-flag.md) | fixed |
+| [A data set that depends on its past can pass the spot checks if its examples come from a server](served-examples-depend-on-the-past.md) | fixed |
+| [A data set that kept its dictionaries got no pins of examples](stored-examples-get-no-pins.md) | fixed |
+| [`reference` took an edit of a held-out example, and `run` blamed the job for one](edit-of-a-held-out-example.md) | fixed |
+| [`replay` compared only the weights with workers of an earlier schedule](replay-misses-moments-of-an-earlier-schedule.md) | fixed |
 | [A check of the preflight that raised counted as passed](failed-check-counts-as-passed.md) | fixed |
 | [`TokenShards` trained on ids of another width or byte order, and on a list of offsets](token-shards-misread-ids.md) | fixed |
 | [A layer acted on the clock, on an edited text or on another layer's global, and the run exited 0](layer-acts-on-something-outside.md) | fixed |
@@ -595,9 +598,10 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
-| [Four layers that only log or guard are refused](layers-that-only-log-are-refused.md) | **open** |
+| [Four layers that only log or guard are refused](layers-that-only-log-are-refused.md) | fixed |
 | [A resume was now and then refused for a time that its job held](short-clock-reading-is-a-setting.md) | fixed |
-| [Sound shards with a fixed pattern are refused, and their stored run then needs a fork](sound-shards-look-misread.md) | **open** |
+| [Sound shards with a fixed pattern are refused, and their stored run then needs a fork](sound-shards-look-misread.md) | fixed |
+| [The pins of examples would have swamped a large run's coordinator](pins-swell-a-large-run-s-messages.md) | fixed |
 | [One key on S3 can make a whole folder unreadable](listing-fails-for-one-key.md) | **open** |
 | [A host that stalls briefly now and then changes the layout for ever](hiccups-keep-changing-the-layout.md) | fixed |
 | [One host's thin link holds the whole run to its speed](thin-link-holds-the-run-to-its-speed.md) | **open** |
@@ -632,7 +636,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [Live hosts wrote their evidence into a backup that was put back](old-hosts-write-evidence-into-a-backup.md) | fixed |
 | [`unbroken stop` missed a host that was starting, frozen or cut off](stop-misses-a-starting-host.md) | fixed |
 | [Gemma 3 and ModernBERT, as a `model`, stop at the first batch with padding](late-padding-stops-a-module.md) | fixed |
-| [A count for a log is refused if it shares a dictionary with a setting](count-among-settings-is-refused.md) | **open** |
+| [A count for a log is refused if it shares a dictionary with a setting](count-among-settings-is-refused.md) | fixed |
 | [A `collate` with its own generator was refused with a false cause](own-generator-in-collate-blames-a-layer.md) | fixed |
 | [A copy in spare memory took a worker past `--memory` at a hand-over](copy-in-memory-exceeds-the-limit.md) | fixed |
 | [`---` at the top of a YAML file refused a resume](yaml-marker-refuses-a-resume.md) | fixed |
