@@ -214,6 +214,11 @@ class TensorWithoutValues(Tensor):
         return Tensor._make_wrapper_subclass(cls, shape, dtype=dtype, device=torch.device(device))
 
 
+def depth_of_modes() -> tuple[int, int]:
+    """How many `TorchFunctionMode`s and `TorchDispatchMode`s are on."""
+    return torch._C._len_torch_function_stack(), torch._C._len_torch_dispatch_stack()
+
+
 def without_top_mode(mode: object) -> AbstractContextManager[object]:
     """Takes this `TorchFunctionMode` off for a while, unless another has been put on top of it."""
     is_on_top = torch.overrides._get_current_function_mode() is mode

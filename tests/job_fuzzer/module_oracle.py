@@ -17,6 +17,7 @@ from tests.cutting.test_styles import cut
 from tests.job_fuzzer.commands import Result, in_new_process, unbroken
 from tests.job_fuzzer.oracle import Judgement, Outcome
 from tests.job_fuzzer.whole_modules import Module
+from tests.support.chunks import record_in_chunks
 from tests.support.harness import bits_of
 from unbroken import at_step
 from unbroken.cutting.replay import AnotherBranch
@@ -72,7 +73,10 @@ def _differences(result: Result, expected: dict[tuple[str, int], dict[str, float
 def _repeat_with_new_layers(path: Path) -> None:
     """As a spot check does, whose layers have not had the earlier batches. They must give the same outputs."""
     job = runpy.run_path(str(path))["job"]()
-    builders = cut(job).layers[:-1]
+    layered = cut(job)
+    alone, shared = record_in_chunks(layered, 1), record_in_chunks(layered, 3)
+    assert alone == shared, "Layers that share a run of `forward` give other bits."
+    builders = layered.layers[:-1]
     used = [build() for build in builders]
     for step, start in itertools.product(range(1, job.steps + 1), range(0, job.global_batch, job.micro_batch)):
         rows = job.dataset[(step - 1) * job.global_batch : step * job.global_batch][start : start + job.micro_batch]

@@ -206,7 +206,7 @@ class Observer(TorchFunctionMode):
 
     def _is_variable(self, tensor: Tensor) -> bool:
         is_trained = self.anatomy.paths.get(id(tensor)) in self.anatomy.parameters
-        return is_trained or tensor.requires_grad or self.values.name_of(tensor) is not None
+        return is_trained or self.values.name_of(tensor) is not None or tensor.requires_grad
 
     def _on_unit(self, path: str, args: Sequence[Any], kwargs: dict[str, Any]) -> Any:
         module = self._units[path]

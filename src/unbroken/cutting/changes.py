@@ -49,6 +49,8 @@ class Changes:
         self._hidden, self._at_start = journal.hidden, state.reach.finder()
         self.kept: set[str | None] = set()
         """The names of values that go on to the end."""
+        self.has_changed_the_model = False
+        """Whether a call of this layer has, other than by filling a cache."""
         for place in chain.from_iterable(outline.places.values()) if state.passes == 1 else ():
             if outline.roles[name_of(place)] is Role.VARIABLE:
                 state.built[place] = follow(state.model, place, self._hidden.unwrap)
@@ -92,6 +94,7 @@ class Changes:
             role = self._outline.roles.get(name_of(change.place))
             if role is Role.CACHE:
                 continue
+            self.has_changed_the_model = True
             tensors = tensors_added(change, effects.in_model)
             has_gradient = any(one.grad_fn for one in tensors)
             if change.is_global:

@@ -13,10 +13,10 @@ from unbroken.cutting.objects import (
     Path,
     name_of,
 )
-from unbroken.cutting.reach import ARGUMENTS, Change, Node, Reach
+from unbroken.cutting.reach import ARGUMENTS, Change, Finder, Node, Reach
 from unbroken.cutting.shell import refusal
 from unbroken.cutting.state import State
-from unbroken.cutting.values import Values, names_for, whole_of
+from unbroken.cutting.values import PLAIN, Values, is_flat, names_for, whole_of
 
 GIVEN = "given"
 """Part of the name of each value that a call leaves in its arguments."""
@@ -26,9 +26,16 @@ class Effects:
     """One call's changes, for its entry in the log. Make it before the call."""
 
     def __init__(self, state: State, args: Sequence[Any], kwargs: Mapping[str, Any]) -> None:
-        self._state, self._arguments = state, state.given_to(args, kwargs)
-        self._given = Reach({(ARGUMENTS,): self._arguments}, without=state.reach.finder())
-        self._in_arguments, self.in_model = self._given.finder(), state.reach.finder()
+        self._state, self.in_model = state, state.reach.finder()
+        args, kwargs, context = state.given_to(args, kwargs)
+        objects: dict[Path, Any] = {
+            **{(ARGUMENTS, "#0", f"#{position}"): one for position, one in enumerate(args) if not is_flat(one)},
+            **{(ARGUMENTS, "#1", f"[{name}]"): one for name, one in kwargs.items() if not is_flat(one)},
+            **{(ARGUMENTS, "#2", f"[{name}]"): one for name, one in context.items() if type(one) not in PLAIN},
+        }
+        self.given = Reach(objects, without=self.in_model) if objects else None
+        """Of the arguments that can hold more than the call's operands."""
+        self._in_arguments: Finder = self.given.finder() if self.given else lambda _: None
         self.operations: list[Any] = []
 
     def references(self, thing: Any, is_last_resort: bool) -> Path | None:
@@ -38,7 +45,7 @@ class Effects:
 
     def carry_arguments(self, key: str, name: str, values: Values, operands: Sequence[Tensor]) -> None:
         names = names_for(f"{key}/{GIVEN}")
-        for change in self._given.changes():
+        for change in self.given.changes() if self.given else ():
             if not any(change.node.thing is one for one in operands):
                 self.carry(change, name, names, values, operands)
 

@@ -4,6 +4,7 @@ Each object has a path, by which another process finds its own copy. A path's st
 `[key]` or `#position` for what a container holds.
 """
 
+import logging
 import random
 import threading
 from argparse import Namespace
@@ -11,9 +12,18 @@ from collections import ChainMap, UserDict, UserList
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from contextvars import ContextVar
+from enum import Enum
 from functools import partial
 from itertools import count
-from types import CellType, FunctionType, MethodType, ModuleType, SimpleNamespace
+from types import (
+    BuiltinFunctionType,
+    CellType,
+    FunctionType,
+    MethodDescriptorType,
+    MethodType,
+    ModuleType,
+    SimpleNamespace,
+)
 from typing import Any
 
 import numpy
@@ -26,6 +36,7 @@ from unbroken.numerics.update.contents import (
     by_class,
     container_of,
     is_same,
+    is_value,
     is_written_in_python,
     items_of,
     pairs_of,
@@ -43,6 +54,7 @@ _LARGEST_ARRAY = 1 << 16
 _OURS = ("torch", "unbroken", "numpy")
 _ITERATORS = tuple(map(type, (iter([0]), iter((0,)), iter(range(0)), reversed([0]))))
 _NAMESPACES = (SimpleNamespace, Namespace, UserDict, UserList, ChainMap, threading.local)
+_INERT = (type, ModuleType, Enum, logging.Logger, MethodDescriptorType)
 _GENERATORS = (torch.Generator, random.Random, numpy.random.Generator, numpy.random.RandomState)
 
 
@@ -153,6 +165,18 @@ def is_followed(thing: Any) -> bool:
     if kind in (FunctionType, MethodType, partial, CellType, ContextVar) or container_of(kind):
         return True
     return issubclass(kind, (tuple, nn.Module)) or is_plain_class(kind) or inner_state(thing) is not None
+
+
+def is_inert(thing: Any) -> bool:
+    """Whether it is a value, or code or a logger of which all copies of a model share one."""
+    kind = type(thing)
+    if kind is FunctionType:
+        return not (thing.__closure__ and is_the_job_s(thing))
+    if kind is BuiltinFunctionType:  # Not a method, such as a list's `append`.
+        return thing.__self__ is None or issubclass(type(thing.__self__), type | ModuleType)
+    if issubclass(kind, _INERT) or kind is object or kind.__name__ in ("OpOverload", "OpOverloadPacket"):
+        return True
+    return kind is not Unknown and is_value(thing)
 
 
 @by_class

@@ -16,15 +16,19 @@ from torch.utils.checkpoint import checkpoint
 from unbroken.cutting.calls import Anatomy, Call, values_read_by
 from unbroken.cutting.outline import Outline
 from unbroken.cutting.replay import EVAL, Make, Passed, Replay
+from unbroken.cutting.shared_replay import Guest, SharedReplay
 from unbroken.cutting.shell import ancestors, cannot_cut, hold, remembered
+from unbroken.cutting.snapshot import Snapshot
 from unbroken.cutting.state import State
+from unbroken.cutting.twins import MISUSE
 from unbroken.cutting.values import tensors_in
 from unbroken.errors import Refused
+from unbroken.numerics.chunk import chunk_of
 from unbroken.numerics.execution import CompiledCall
 from unbroken.numerics.extra_state import has_extra_state
 from unbroken.numerics.own_names import AROUND, OWN_NAMES, OwnNames, exported_names, first_uses, positions
 from unbroken.numerics.state import read_json, write_json
-from unbroken.torch_private import TensorWithoutValues, is_persistent, without_modes
+from unbroken.torch_private import TABLES, TensorWithoutValues, is_persistent, without_modes
 
 
 def model_arguments(model: nn.Module, inputs: Sequence[Any]) -> tuple[Sequence[Any], dict[str, Any]]:
@@ -103,12 +107,27 @@ class _ForeignParameter(_Foreign, nn.Parameter):
 _FOREIGN: dict[type, type] = {Tensor: _Foreign, nn.Parameter: _ForeignParameter}
 _STATES = WeakKeyDictionary["Piece", State]()
 """Not in an attribute, where the checks would take it for something that the job's code changes."""
+_GUESTS = WeakKeyDictionary["Piece", Guest]()
 
 
 def _call_weakly(method: WeakMethod[Callable[..., Any]], /, *args: Any, **kwargs: Any) -> Any:
     alive = method()
     assert alive is not None, "a layer outlives its passes"
     return alive(*args, **kwargs)
+
+
+def _weakly(method: Callable[..., Any]) -> Callable[..., Any]:
+    return partial(_call_weakly, WeakMethod(method))
+
+
+def _guest_of(layer: nn.Module) -> Guest:
+    assert isinstance(layer, Piece)
+    if (guest := _GUESTS.get(layer)) is None or guest.weights.differing():
+        layer._follow_ties()
+        weights = Snapshot(table for module in layer.modules() for name in TABLES if (table := vars(module)[name]))
+        guest = Guest(layer._anatomy, _weakly(layer._make), _weakly(layer._pack), _STATES.get(layer), weights)
+        _GUESTS[layer] = guest
+    return guest
 
 
 class Piece(nn.Module):
@@ -147,7 +166,7 @@ class Piece(nn.Module):
         for path, tensor in self._anatomy.tensors.items():
             if type(tensor) in _FOREIGN and tensor.layout == torch.strided and path not in held:
                 reason = f"it uses {path} in a block or an `after_step`, although another layer holds that"
-                tensor.__class__, vars(tensor)["misuse"] = (
+                tensor.__class__, vars(tensor)[MISUSE] = (
                     _FOREIGN[type(tensor)],
                     str(cannot_cut(self._anatomy.model, reason)),
                 )
@@ -174,15 +193,14 @@ class Piece(nn.Module):
         return self
 
     def forward(self, *inputs: Any) -> Any:
-        if (state := _STATES.get(self)) is None:
-            state = _STATES[self] = State(self._anatomy.model, self._outline.blocks)
+        state = self._state()
         state.begin_pass()
-        for name, path in self._held.items():  # A tied weight has been replaced since the layer was built.
-            tensor = attrgetter(name)(self)
-            if tensor is not self._anatomy.tensors[path] and isinstance(tensor, Tensor):
-                self._anatomy.replace(path, tensor)
-        make = partial(_call_weakly, WeakMethod(self._make))  # The state leads to the replay, and must not keep us.
-        replay = partial(Replay, self._anatomy, self._units, self._weights, self._outline, self._index, state)
+        self._follow_ties()
+        parts = self._anatomy, self._units, self._weights, self._outline, self._index, state
+        replay: Callable[[Make], Replay] = partial(Replay, *parts)
+        if self.training and torch.is_grad_enabled() and (chunk := chunk_of(self)):
+            replay = partial(SharedReplay, *parts, chunk=chunk, pack=_weakly(self._pack), guest_of=_guest_of)
+        make = _weakly(self._make)  # The state leads to the replay, and must not keep us.
         if self._index == 0:
             result = replay(make).begin(*model_arguments(self._anatomy.model, inputs))
         elif ((passed := self._unpack(inputs)).log[0] != EVAL) == self.training:
@@ -193,7 +211,21 @@ class Piece(nn.Module):
                 to_hide, result = state.to_hide, replay(in_own_mode).go_on(passed)
             state.to_hide = to_hide  # No run has such a pass.
         self._refuse_new_buffers()
-        return result if self._index == len(self._outline.layers) - 1 else self._pack(result)
+        return self._pack(result) if type(result) is Passed else result
+
+    def _state(self) -> State:
+        if (state := _STATES.get(self)) is None:
+            state = _STATES[self] = State(self._anatomy.model, self._outline.blocks)
+            if guest := _GUESTS.get(self):
+                guest.state = state
+        return state
+
+    def _follow_ties(self) -> None:
+        """A tied weight may have been replaced since the layer was built."""
+        for name, path in self._held.items():
+            tensor = attrgetter(name)(self)
+            if tensor is not self._anatomy.tensors[path] and isinstance(tensor, Tensor):
+                self._anatomy.replace(path, tensor)
 
     def _refuse_new_buffers(self) -> None:
         """The layer would go on with the old tensor, so the check of its state would not see the change."""
@@ -210,7 +242,7 @@ class Piece(nn.Module):
         if self.compiled_call and call.is_unit:
             function = partial(self.compiled_call, function)
         if call.is_checkpointed and call.is_unit:
-            function = partial(checkpoint, _STATES[self].with_present_settings(function), use_reentrant=False)
+            function = partial(checkpoint, self._state().with_present_settings(function), use_reentrant=False)
         if self._around_call:
             return self._around_call(key, partial(function, *args, **kwargs))
         return function(*args, **kwargs)

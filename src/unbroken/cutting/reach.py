@@ -1,12 +1,12 @@
 """Finds all the objects that a model or a call's arguments lead to, and tells what has changed in them."""
 
-from bisect import bisect
+import gc
 from collections import deque
-from collections.abc import Callable, Collection, Container, Iterator, Mapping
+from collections.abc import Callable, Container, Iterator, Mapping
 from contextvars import ContextVar
 from dataclasses import dataclass, field
-from itertools import accumulate, chain, compress, count
-from operator import is_not, ne
+from itertools import compress, count
+from operator import ne
 from types import CellType, ModuleType
 from typing import Any, NamedTuple
 
@@ -23,11 +23,13 @@ from unbroken.cutting.objects import (
     inner_state,
     is_followed,
     is_fraction,
+    is_inert,
     is_plain_class,
     is_the_job_s,
     own_attributes,
     tables_of,
 )
+from unbroken.cutting.snapshot import Snapshot
 from unbroken.numerics.state import SCALARS
 from unbroken.numerics.update.code_names import names_in
 from unbroken.numerics.update.contents import (
@@ -95,26 +97,14 @@ class Change(NamedTuple):
         return [one for one in self.new[step - 1 :: step] if id(one) not in before]
 
 
-class _Live:
-    """Iterates over what a function returns at that time."""
-
-    def __init__(self, read: Callable[[], Collection[Any]]) -> None:
-        self._read = read
-
-    def __iter__(self) -> Iterator[Any]:
-        return iter(self._read())
-
-    def __len__(self) -> int:
-        return len(self._read())
-
-
 @dataclass(slots=True, eq=False)
 class _Watch:
     """Of an object's attributes, or of a container's items."""
 
     node: Node
     has_items: bool
-    views: list[Any]
+    holders: list[Any]
+    """What holds them, for a `Snapshot`."""
     contents: Any = None
 
     def read(self) -> Any:
@@ -140,19 +130,25 @@ class _Walk:
     def __init__(self, known: Mapping[int, Node] | None, ignored: Finder) -> None:
         self.nodes: dict[int, Node] = {}
         self.tensors: list[Node] = []
+        self.is_whole = True
         self._known, self._ignored = known or {}, ignored
         self._watches: list[_Watch] = []
+        self._of_contexts: list[_Watch] = []
         self._others: list[tuple[Node, object]] = []
         self._due = deque[Node]()
 
     def add(self, thing: Any, path: Path, parent: Node | None, depth: int = 0) -> None:
-        if type(thing) in SCALARS or id(thing) in self._known or self._ignored(thing):
+        if type(thing) in SCALARS or id(thing) in self._known:
             return
-        if node := self.nodes.get(id(thing)):
+        if self._ignored(thing):
+            self.is_whole = False
+        elif node := self.nodes.get(id(thing)):
             node.referrers += [path] if path != node.path else []
         elif depth <= _DEEPEST and is_followed(thing):
             self.nodes[id(thing)] = node = Node(thing, path, parent, depth)
             self._due.append(node)
+        elif self.is_whole:
+            self.is_whole = is_inert(thing)
 
     def add_children(self, node: Node, names: Container[str | None] | None = None) -> None:
         for step, child in children_of(node.thing).items():
@@ -173,59 +169,66 @@ class _Walk:
                 self.tensors.append(node)
             elif (state := inner_state(node.thing)) is not None:
                 self._others.append((node, state))
+                self.is_whole = False
             else:
                 self._watch(node)
                 self.add_children(node)
 
     def _watch(self, node: Node) -> None:
         thing, kind = node.thing, type(node.thing)
-        if base := container_of(kind):
-            views = [dict.keys(thing), dict.values(thing)] if isinstance(thing, dict) else [thing]
-            self._watches += [_Watch(node, True, views)] if base.__len__(thing) <= MOST_ITEMS else []
-        if isinstance(thing, nn.Module):
-            self._watches.append(_Watch(node, False, [table.values() for table in tables_of(thing)]))
-        elif kind in (CellType, ContextVar) or hasattr(kind, "__slots__"):
-            self._watches.append(_Watch(node, False, [_Live(lambda: own_attributes(thing).values())]))
-        elif isinstance(thing, type | ModuleType) or is_plain_class(kind):
-            self._watches.append(_Watch(node, False, [getattr(thing, "__dict__", {}).values()]))
+        base = tuple if issubclass(kind, tuple) else container_of(kind)
+        is_long = base is not None and base.__len__(thing) > MOST_ITEMS
+        self.is_whole &= not (is_long or (base is set and bool(thing)))  # A set's items have no paths.
+        if base not in (None, tuple) and not is_long:
+            self._watches.append(_Watch(node, True, [thing]))
+        if issubclass(kind, nn.Module):
+            self._watches.append(_Watch(node, False, list(tables_of(thing))))
+        elif kind is ContextVar:
+            self._of_contexts.append(_Watch(node, False, []))
+        elif issubclass(kind, type):
+            self._watches.append(_Watch(node, False, gc.get_referents(vars(thing))))  # The dictionary behind the view.
+        elif kind is CellType or hasattr(kind, "__slots__"):
+            self._watches.append(_Watch(node, False, [thing, getattr(thing, "__dict__", {})]))
+        elif issubclass(kind, ModuleType) or is_plain_class(kind):
+            self._watches.append(_Watch(node, False, [getattr(thing, "__dict__", {})]))
 
-    def begin(self) -> None:
-        for watch in self._watches:
+    def begin(self, is_apart: Callable[[Path], bool] = lambda _: False) -> None:
+        """`is_apart` is as for `Reach`."""
+        self._watches.sort(key=lambda watch: is_apart(watch.node.path))
+        self._owners = [watch for watch in self._watches for _ in watch.holders]
+        self._first_apart = sum(len(watch.holders) for watch in self._watches if not is_apart(watch.node.path))
+        self._snapshot = Snapshot(holder for watch in self._watches for holder in watch.holders)
+        for watch in (*self._watches, *self._of_contexts):
             watch.contents = watch.read()
+        self.tensors.sort(key=lambda node: is_apart(node.path))
         self._counted = [node for node in self.tensors if not node.thing.is_inference()]
         self._counted_tensors = [node.thing for node in self._counted]
+        self._first_tensor_apart = sum(not is_apart(node.path) for node in self._counted)
         self._versions = list(map(version_of, self._counted_tensors))
-        self._sort_views()
 
-    def _sort_views(self) -> None:
-        """Most are a module's empty tables of hooks, which are far cheaper to test."""
-        pairs = [(watch, view) for watch in self._watches for view in watch.views]
-        self._empty = [view for _, view in pairs if not view]
-        self._owners_of_empty = [watch for watch, view in pairs if not view]
-        self._views = [view for _, view in pairs if view]
-        self._owners = [watch for watch, view in pairs if view]
-        self._lengths, self._seen = list(map(len, self._views)), list(chain.from_iterable(self._views))
+    def is_unchanged(self, everywhere: bool) -> bool:
+        stop = None if everywhere else self._first_tensor_apart
+        return (
+            not self._snapshot.differing(None if everywhere else self._first_apart)
+            and self._versions[:stop] == list(map(version_of, self._counted_tensors[:stop]))
+            and all(watch.contents.get("value") is watch.read().get("value") for watch in self._of_contexts)
+            and all(inner_state(node.thing) == state for node, state in self._others)
+        )
 
     def _changed_watches(self) -> list[_Watch]:
-        """This runs a few times in each pass, so the usual case has no loop in Python."""
-        lengths, seen = self._lengths, self._seen
-        self._lengths, self._seen = list(map(len, self._views)), list(chain.from_iterable(self._views))
-        if lengths == self._lengths and not any(map(is_not, seen, self._seen)):
-            return []
-        resized, starts = list(compress(count(), map(ne, lengths, self._lengths))), [0, *accumulate(self._lengths)]
-        for number in resized:  # So that the two lists are in step.
-            seen[starts[number] : starts[number] + lengths[number]] = self._seen[starts[number] : starts[number + 1]]
-        replaced = (bisect(starts, position) - 1 for position in compress(count(), map(is_not, seen, self._seen)))
-        return [self._owners[number] for number in sorted({*resized, *replaced})]
+        snapshot = self._snapshot
+        # What was empty comes last. Stored runs have pinned the order in which their calls' values get names.
+        positions = sorted(snapshot.differing(), key=lambda position: not snapshot.held[position])
+        for position in positions:
+            snapshot.renew(position)
+        return list(dict.fromkeys(self._owners[position] for position in positions))
 
     def changes(self) -> list[Change]:
-        watches = dict.fromkeys(self._changed_watches())
-        filled = list(compress(self._owners_of_empty, self._empty))
-        found = [change for watch in watches | dict.fromkeys(filled) for change in watch.changes()]
-        too_long = [watch for watch in watches if watch.has_items and len(watch.node.thing) > MOST_ITEMS]
-        if filled or too_long:
-            self._watches = [watch for watch in self._watches if watch not in too_long]
-            self._sort_views()
+        watches = self._changed_watches()
+        found = [change for watch in (*watches, *self._of_contexts) for change in watch.changes()]
+        for watch in watches:
+            if watch.has_items and len(watch.node.thing) > MOST_ITEMS:
+                self._snapshot.forget(self._owners.index(watch))
         old, self._versions = self._versions, list(map(version_of, self._counted_tensors))
         if old != self._versions:
             written = compress(count(), map(ne, old, self._versions))
@@ -240,8 +243,14 @@ class _Walk:
 class Reach:
     """All that some objects lead to. What they held at first is walked once, and what they gain at each change."""
 
-    def __init__(self, roots: Mapping[Path, Any], without: Finder = lambda _: None, has_globals: bool = False) -> None:
-        """`has_globals` adds those that the code of the objects names."""
+    def __init__(
+        self,
+        roots: Mapping[Path, Any],
+        without: Finder = lambda _: None,
+        has_globals: bool = False,
+        is_apart: Callable[[Path], bool] = lambda _: False,
+    ) -> None:
+        """`has_globals` adds those that the code of the objects names. `is_unchanged` skips what `is_apart`."""
         self._ignored = without
         self._first, self._later = _Walk(None, self._ignored), _Walk(None, without)
         self._changed: dict[Node, set[str | None]] = {}
@@ -251,7 +260,7 @@ class Reach:
             self._first.go_on()
             if has_globals:
                 self._add_globals()
-            self._first.begin()
+            self._first.begin(is_apart)
             self._later.begin()
 
     def _add_globals(self) -> None:
@@ -285,6 +294,16 @@ class Reach:
 
     def tensors(self) -> list[Tensor]:
         return [node.thing for node in (*self._first.tensors, *self._later.tensors)]
+
+    @property
+    def is_whole(self) -> bool:
+        """Whether the first walk has left nothing out that could change, or hold a tensor."""
+        return self._first.is_whole
+
+    def is_unchanged(self, everywhere: bool = False) -> bool:
+        """Since the last call of `changes`, which will still find all. By default it skips the objects apart."""
+        with without_function_modes():
+            return self._first.is_unchanged(everywhere) and self._later.is_unchanged(everywhere)
 
     def changes(self) -> list[Change]:
         """Since the last call."""

@@ -141,9 +141,12 @@ class Replay(Observer):
                 return self._passed or self._at_the_end(output)
         finally:
             with self._unseen():
-                self._journal.end(is_whole)
-                if self._marks:
-                    self._marks.end()
+                self._end(is_whole)
+
+    def _end(self, is_whole: bool) -> None:
+        self._journal.end(is_whole)
+        if self._marks:
+            self._marks.end()
 
     def _at_the_end(self, output: Any) -> Any:
         if self._answered < len(self._log):
@@ -170,17 +173,18 @@ class Replay(Observer):
         with without_function_modes():
             names = wanted.union(map(values.name_of, needed), self._changes.kept, new_losses(values.by_name, seen))
         if self._is_open():
-            self._journal.note_forward_s_changes()
+            self._look_at_the_model()
             names |= reachable(values, self._state.reach, names, seen)
         names -= values.absent
         return Passed(tuple(self._log), {name: tensor for name, tensor in values.by_name.items() if name in names})
 
+    def _look_at_the_model(self) -> None:
+        self._journal.note_forward_s_changes()
+
     def on_call(self, call: Call) -> Any:
         if self._passed:  # `forward` has caught the end, or is cleaning up.
             raise Reached
-        weights = self.paths_of(call.operands) & self.anatomy.parameters
-        weights |= self._weights[call.name] if call.is_unit else set()
-        self._layer = self._outline.layer_of(self._layer, self.block_of(call), weights)
+        self._layer = self._outline.layer_of(self._layer, self.block_of(call), self._weights_of(call))
         key = key_of(self._layer, call.name, self._counts)
         self._backward_reads.enter(self._layer)
         if self._answered < len(self._log):
@@ -191,20 +195,29 @@ class Replay(Observer):
             if any(self.values.name_of(one) is None and one.grad_fn for one in call.operands):
                 raise self._refusal(_UNSEEN)
             self._passed = self._to_pass_on(call.operands)
-            raise Reached
+            return self._at_a_later_layer(call, key)
         if self._marks:
             self._marks.before_call(self._index)
-        self._require(call.operands, weights)
+        return self._make_call(call, key)
+
+    def _weights_of(self, call: Call) -> set[str]:
+        weights = self.paths_of(call.operands) & self.anatomy.parameters
+        return weights | self._weights[call.name] if call.is_unit else weights
+
+    def _make_call(self, call: Call, key: str) -> Any:
+        self._require(call.operands, self._weights_of(call))
         if self._older:
             self._older.before_call(
                 call, call.is_unit and not self._is_last and self._journal.has_a_new_setting(call.name)
             )
         self._has_begun = True
-        call.begin()
         if not call.runs_the_job_s_code:
             return self._make_own(call, key)
         with self._journal.hidden.shown():
             return self._make_own(call, key)
+
+    def _at_a_later_layer(self, call: Call, key: str) -> Any:
+        raise Reached
 
     def on_constant(self, operands: Sequence[Tensor], args: Sequence[Any]) -> None:
         if self._is_last and self._answered < len(self._log):
@@ -215,6 +228,7 @@ class Replay(Observer):
         return (self._is_last and self._has_begun) or super().keeps_checkpoints()
 
     def _make_own(self, call: Call, key: str) -> Any:
+        call.begin()
         if self._is_last:
             if call.is_checkpointed:
                 self._journal.note_forward_s_changes()

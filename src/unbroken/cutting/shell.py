@@ -27,7 +27,7 @@ Answer = Callable[[str, Sequence[Any], dict[str, Any]], Any]
 """Takes the path of a module, and the arguments of its call."""
 OWN_FILES = f"{Path(__file__).parent.parent}/"
 _LIBRARIES = (OWN_FILES, f"{Path(torch.__file__).parent}/", inspect.getfile(contextmanager))
-_errors: ContextVar[list[Exception] | None] = ContextVar("errors", default=None)
+errors_of_the_pass: ContextVar[list[Exception] | None] = ContextVar("errors", default=None)
 
 
 class Reached(BaseException):
@@ -119,19 +119,23 @@ def refusal(model: nn.Module, reason: str) -> Exception:
 
 def remembered(error: Exception) -> Exception:
     """The model's code may catch it, and TorchScript would hide it. So `raising_again` keeps it."""
-    if (errors := _errors.get()) is not None:
+    if (errors := errors_of_the_pass.get()) is not None:
         errors.append(error)
     return error
+
+
+def has_remembered() -> bool:
+    return bool(errors_of_the_pass.get())
 
 
 @contextmanager
 def raising_again() -> Iterator[None]:
     errors = list[Exception]()
-    token = _errors.set(errors)
+    token = errors_of_the_pass.set(errors)
     try:
         yield
     finally:
-        _errors.reset(token)
+        errors_of_the_pass.reset(token)
         if errors:
             raise errors[0]
 

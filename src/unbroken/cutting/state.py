@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from contextvars import copy_context
-from functools import cached_property
+from functools import cached_property, partial
 from types import CellType
 from typing import Any
 
@@ -13,10 +13,13 @@ from unbroken.accumulating import collector
 from unbroken.cutting.named_code import code_of
 from unbroken.cutting.objects import Path, are_same, get_attribute, name_of, path_of, set_attribute
 from unbroken.cutting.reach import GLOBALS, Change, Finder, Node, Reach
+from unbroken.cutting.shell import errors_of_the_pass
 from unbroken.cutting.values import tensors_within
 from unbroken.numerics.update.code_names import names_in
 from unbroken.numerics.update.contents import items_of, set_items
 from unbroken.torch_private import is_in_a_backward_pass, is_persistent
+
+_OURS = collector, errors_of_the_pass
 
 
 class State:
@@ -25,7 +28,10 @@ class State:
     def __init__(self, model: nn.Module, blocks: Sequence[str]) -> None:
         self.model, self._blocks = model, blocks
         self._modules = {path_of(path): module for path, module in model.named_modules()}
-        self.reach = Reach(self._modules, has_globals=True)
+        self._block_paths = frozenset(map(path_of, blocks))
+        self.reach = Reach(self._modules, has_globals=True, is_apart=partial(_is_within, self._block_paths))
+        self.has_filled_a_global = False
+        """Whether `forward` has ever put more than a number or a text there."""
         self.passes, self._context = 0, copy_context()
         self.to_undo: list[Change] = []
         self.to_hide: list[Change] = []
@@ -57,6 +63,9 @@ class State:
         cells = [name for function in code for name in function.__code__.co_freevars]
         return frozenset(name for one in names for name in (*one.attributes, *one.globals, *one.texts)).union(cells)
 
+    def is_in_a_block(self, path: Path) -> bool:
+        return _is_within(self._block_paths, path)
+
     def may_read(self, unit: Path, change: Change) -> bool:
         """A block with a callback leads to the whole model, but hardly reads what its code does not name."""
         is_the_model_s = isinstance(change.node.thing, nn.Module) and _is_above(change.node.path, unit)
@@ -85,24 +94,29 @@ class State:
     def given_to(self, args: Sequence[Any], kwargs: Mapping[str, Any]) -> tuple[Any, ...]:
         """What `forward` has put into a `ContextVar` counts as an argument. transformers collects outputs so."""
         context = copy_context().items()
-        new = {key.name: one for key, one in context if key is not collector and self._context.get(key) is not one}
+        new = {key.name: one for key, one in context if self._context.get(key) is not one and key not in _OURS}
         return tuple(args), dict(kwargs), new
 
     def is_named(self, place: Path) -> bool:
         return name_of(place).rpartition(".")[2] in self.named
 
     def begin_pass(self) -> None:
-        self.undo(self.to_undo)
+        undo(self.to_undo)
         self.to_undo, self.passes = [], self.passes + 1
         self._context = copy_context()
 
-    def undo(self, changes: Iterable[Change]) -> None:
-        """Unless something else has been put there since."""
-        for node, name, old, new in changes:
-            if name is not None and get_attribute(node.thing, name) is new:
-                set_attribute(node.thing, name, old)
-            elif name is None and are_same(items_of(node.thing), new):
-                set_items(node.thing, old)
+
+def undo(changes: Iterable[Change]) -> None:
+    """Unless something else has been put there since."""
+    for node, name, old, new in changes:
+        if name is not None and get_attribute(node.thing, name) is new:
+            set_attribute(node.thing, name, old)
+        elif name is None and are_same(items_of(node.thing), new):
+            set_items(node.thing, old)
+
+
+def _is_within(outer: Collection[Path], path: Path) -> bool:
+    return any(path[:length] in outer for length in range(1, len(path) + 1))
 
 
 def _set_all(values: Mapping[tuple[Node, str], Any]) -> None:

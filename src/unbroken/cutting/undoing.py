@@ -6,6 +6,7 @@ refuses the job if a change was meant to stay. A call's late changes are undone 
 """
 
 from collections.abc import Iterable, Sequence
+from contextvars import ContextVar
 from functools import partial
 from typing import Any
 
@@ -24,7 +25,7 @@ from unbroken.cutting.objects import (
 from unbroken.cutting.outline import Outline
 from unbroken.cutting.reach import Change, Node
 from unbroken.cutting.shell import refusal
-from unbroken.cutting.state import State, caches_among, is_resized, leads_to
+from unbroken.cutting.state import State, caches_among, is_resized, leads_to, undo
 from unbroken.cutting.unknown import Unknown
 from unbroken.numerics.state import SCALARS
 from unbroken.numerics.update.contents import items_of
@@ -80,7 +81,7 @@ class Journal:
             state.caches.update((one.node, one.name) for one in caches_among(own.values()))
         # The backward pass may still read an attribute. But other layers in this process share the globals, and an
         # evaluation would save and restore a mode.
-        state.undo(one for one in undone if one.is_global or one.name == "training")
+        undo(one for one in undone if one.is_global or one.name == "training")
         state.to_undo = [one for one in undone if not (one.is_global or one.name == "training")]
 
     def changes(self) -> list[Change]:
@@ -90,6 +91,7 @@ class Journal:
     def note_forward_s_changes(self) -> None:
         changes = self.changes()
         self._by_forward += changes
+        self._state.has_filled_a_global |= any(map(_fills_a_global, changes))
         for node, name, old, _ in changes:
             if name and self._state.reach.is_original(node) and name_of((*node.path, name)) not in self._outline.roles:
                 self._state.settings.setdefault((node, name), old)
@@ -109,9 +111,15 @@ class Journal:
         return key
 
     def prepared_for(self, unit: str) -> list[str]:
-        """The places of the late changes that `forward` has made to what this unit leads to, or to a tensor."""
-        own = (self._late[key] for key in self._prepared)
-        changes = (one for one in own if leads_to(path_of(unit), one.node) or _tensors_of(one.new))
+        """The places of the late changes that `forward` has made to what this unit leads to.
+
+        Those to a tensor outside the blocks count too. A shared replay does not look at the other blocks.
+        """
+        if not self._prepared:
+            return []
+        own = [self._late[key] for key in self._prepared]
+        of_tensors = [one for one in own if _has_a_tensor(one.new) and not self._state.is_in_a_block(one.node.path)]
+        changes = (*of_tensors, *(one for one in own if leads_to(path_of(unit), one.node)))
         places = {name_of(one.place) for one in changes if not are_same(one.old, one.new)}
         return sorted(places - self.carried)
 
@@ -160,6 +168,17 @@ class Journal:
             self._prepared_earlier
             - {name_of(one.place) for one in changes if is_resized(one) or not _is_as_before(one, one.new)}
         )
+
+
+def _fills_a_global(change: Change) -> bool:
+    """What a `ContextVar` gets counts as an argument."""
+    is_a_global = change.is_global and type(change.node.thing) is not ContextVar
+    return is_a_global and any(type(value) not in SCALARS for value in change.added())
+
+
+def _has_a_tensor(value: Any) -> bool:
+    """A stand-in counts, since it is one only in some layers."""
+    return any(issubclass(type(one), Tensor) for one in (value if type(value) in (tuple, list) else [value]))
 
 
 def _tensors_of(value: Any) -> list[Tensor]:

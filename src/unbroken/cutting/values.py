@@ -8,7 +8,7 @@ import itertools
 import sys
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from functools import reduce
-from types import SimpleNamespace
+from types import EllipsisType, SimpleNamespace
 from typing import Any, NamedTuple
 
 import numpy
@@ -32,6 +32,7 @@ from unbroken.torch_private import TensorWithoutValues, base_of, without_modes
 
 PLAIN = (type(None), bool, int, float, str)
 FEW_ELEMENTS = 4096
+_SETTINGS = (torch.Size, torch.dtype, torch.device, torch.layout, torch.memory_format, EllipsisType)
 _DEEPEST = 16
 _CONTAINERS: dict[str, Any] = {"tuple": tuple, "list": list, "Size": torch.Size}
 
@@ -65,6 +66,14 @@ def tensors_in(value: Any) -> list[Tensor]:
     for item in value if type(value) is tuple else () if type(value) in PLAIN else _items_of(value):
         found += [item] if type(item) is Tensor else tensors_in(item)
     return found
+
+
+def is_flat(value: Any) -> bool:
+    """Whether it is a tensor, a number or the like, or a tuple of those."""
+    kind = type(value)
+    if kind is tuple:
+        return all(map(is_flat, value))
+    return kind in PLAIN or issubclass(kind, Tensor) or kind in _SETTINGS
 
 
 def tensors_within(value: Any, known: Finder = lambda _: None) -> list[Tensor]:
@@ -134,6 +143,9 @@ class Values:
     def name_of(self, tensor: Tensor) -> str | None:
         """A view that was taken unseen goes by its base."""
         return self._names.get(id(tensor)) or self._names.get(id(base_of(tensor)))
+
+    def exact_name_of(self, tensor: Tensor) -> str | None:
+        return self._names.get(id(tensor))
 
     def add(self, name: str, tensor: Tensor) -> None:
         self.by_name[name], self._names[id(tensor)] = tensor, name

@@ -110,6 +110,11 @@ class MicroBatchCall:
         finally:
             self.announce("")
 
+    def begin(self, micro_batch: int) -> None:
+        """For a call that is made within another's `run`, which will announce its end."""
+        self.announce(self.name)
+        self.seed_generators(self.seed_of(micro_batch))
+
     def where(self, micro_batch: int) -> str:
         return f"at step {self.step}, on micro-batch {micro_batch}"
 
