@@ -161,6 +161,19 @@ def test_a_mode_that_a_library_copies_is_not_the_builder_s() -> None:
     assert has_dropout(job_with(build))
 
 
+@pytest.mark.parametrize(
+    "lines",
+    ["model.eval(); model.head.train()", "model.eval(); model.embed.eval()", "model.embed.train(False); model.eval()"],
+)
+def test_a_mode_that_a_library_chooses_stays_under_a_root_in_eval_mode(lines: str) -> None:
+    def build() -> nn.Module:
+        exec(lines, {"__name__": "torch.nn", "model": (model := Dropping())})  # As if it were an installed package's.
+        return model
+
+    modes = [[one.training for one in made.modules()] for made in (build_plainly(job_with(build), False), build())]
+    assert modes[0] == modes[1]
+
+
 def test_what_is_trained_within_a_wrapper_leaves_the_eval_mode_of_from_pretrained(tmp_path: Path) -> None:
     peft, tiny = pytest.importorskip("peft"), pytest.importorskip("tests.integrations.tiny_models")
     load = partial(type(tiny.save_model("llama", tmp_path, depth=1)).from_pretrained, tmp_path)
@@ -171,6 +184,14 @@ def test_what_is_trained_within_a_wrapper_leaves_the_eval_mode_of_from_pretraine
 
     model = build_plainly(job_with(build), calls_init_weights=False)
     assert [{module.training for module in part.modules()} for part in model.values()] == [{True}, {False}, {False}]
+
+
+def test_adapters_that_are_added_in_place_leave_the_eval_mode_of_from_pretrained(tmp_path: Path) -> None:
+    peft, tiny = pytest.importorskip("peft"), pytest.importorskip("tests.integrations.tiny_models")
+    load = partial(type(tiny.save_model("llama", tmp_path, depth=1)).from_pretrained, tmp_path)
+    settings = peft.LoraConfig(modules_to_save=["lm_head"])
+    model = build_plainly(job_with(lambda: peft.inject_adapter_in_model(settings, load())), calls_init_weights=False)
+    assert all(module.training for module in model.modules())
 
 
 def test_a_stored_run_keeps_its_modes() -> None:

@@ -5,8 +5,9 @@ that a builder has given to parts of the model. The flags alone cannot tell the 
 """
 
 import inspect
+import math
 import traceback
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from functools import wraps
@@ -27,15 +28,31 @@ class ModeCalls:
     by_the_job: dict[int, nn.Module] = field(default_factory=dict)
     by_libraries: dict[int, nn.Module] = field(default_factory=dict)
     """peft and `weight_norm`, for example, give each new module the mode of its parent."""
+    order: dict[int, int] = field(default_factory=dict)
+    """Of each one's first call."""
+    choices: set[int] = field(default_factory=set)
+    """Those that got `eval()` or `train()` without a flag, or have left eval mode. Neither copies a parent's mode."""
+    first_got_eval: set[int] = field(default_factory=set)
+    """Those whose first call was `train(False)`."""
 
-    def note(self, module: nn.Module, caller: FrameType) -> None:
+    def note(self, module: nn.Module, caller: FrameType, flags: Sequence[object]) -> None:
         """The call may come from an override of `train` or `eval`. Then the call of that override counts."""
+        has_a_flag = bool(flags)
         for frame, _ in traceback.walk_stack(caller):
             owner = frame.f_locals.get("self") if frame.f_code.co_name in _METHODS else None
             if isinstance(owner, nn.Module) and module in owner.modules() and frame.f_back:
                 module, caller = owner, frame.f_back
+                has_a_flag &= frame.f_code.co_name == "train"
         is_own = is_own_module(caller.f_globals.get("__name__"))
         (self.by_the_job if is_own else self.by_libraries)[id(module)] = module
+        is_first = id(module) not in self.order
+        self.order.setdefault(id(module), len(self.order))
+        if any(frame.f_code.co_name == "from_pretrained" for frame, _ in traceback.walk_stack(caller)):
+            return
+        if not has_a_flag or (all(flags) and not module.training):
+            self.choices.add(id(module))
+        elif is_first and not all(flags):
+            self.first_got_eval.add(id(module))
 
 
 @contextmanager
@@ -49,7 +66,7 @@ def noting_modes() -> Iterator[ModeCalls]:
             if depth == 0:
                 frame = inspect.currentframe()
                 assert frame and frame.f_back
-                calls.note(module, frame.f_back)
+                calls.note(module, frame.f_back, [*args, *kwargs.values()])
                 del frame  # It would keep itself, and the model, alive.
             depth += 1
             try:
@@ -75,8 +92,21 @@ def begin_training(model: nn.Module, calls: ModeCalls) -> None:
     if model.training:
         loaded = [one for one in model.modules() if _is_only_loaded(one, calls)]
         _train_all_but(model, _within([model]) - (_within(loaded) - _within(set_by_the_job)))
-    elif not set_by_the_job:
+    elif not set_by_the_job and not _has_a_library_chosen_a_mode(model, calls):
         _train_all_but(model, ())
+
+
+def _has_a_library_chosen_a_mode(module: nn.Module, calls: ModeCalls, first_above: float = math.inf) -> bool:
+    """For a part of a model in eval mode. Only a loader's call and the copy of a parent's mode are no choice.
+
+    `first_above` is the place of the first call on a module above.
+    """
+    first = min(first_above, calls.order.get(id(module), math.inf))
+    for part in module.children():
+        is_ahead_of_its_parents = id(part) in calls.first_got_eval and calls.order[id(part)] < first
+        if id(part) in calls.choices or is_ahead_of_its_parents or _has_a_library_chosen_a_mode(part, calls, first):
+            return True
+    return False
 
 
 def _is_only_loaded(module: nn.Module, calls: ModeCalls) -> bool:
