@@ -65,6 +65,17 @@ def test_modernbert_takes_a_later_batch_with_padding() -> None:
     assert_follows_its_plain_loop(ordinary.transformers_job("ModernBertForMaskedLM", settings))
 
 
+class MasksByLength(Base):
+    def forward(self, tokens: Tensor) -> Tensor:
+        lengths = (tokens > 20).sum(1, keepdim=True)
+        is_real = torch.arange(tokens.shape[1]) < lengths  # Python mirrors this if `lengths` is a stand-in.
+        return self.head(self.body(self.embed(tokens) * is_real[..., None]))
+
+
+def test_a_constant_may_be_compared_with_a_value_that_later_layers_lack() -> None:
+    assert_follows_its_plain_loop(job_with(partial(ordinary.seeded, MasksByLength)))
+
+
 class OwnGenerator(Base):
     def body(self, x: Tensor) -> Tensor:
         generator = torch.Generator().manual_seed(current_step())

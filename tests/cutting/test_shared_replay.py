@@ -172,6 +172,7 @@ SHARING = {
 }
 WAYS = SHARING | {
     "skips a block": lambda model, block, x, kept: x if is_late() and block.number == 1 else block(x),
+    "comparison": lambda model, block, x, kept: block(x * (torch.zeros(()) < kept.first)),
     "setting": _sets,
     "setting for a while": _sets_for_a_while,
     "table": _fills,

@@ -34,6 +34,8 @@ _OF_THE_FORM |= {"device", "layout", "is_cpu", "is_cuda", "is_meta", "is_mps", "
 _OF_THE_FORM |= {"is_floating_point", "is_complex", "element_size", "result_type", "get_device"}
 """A stand-in answers these as the real tensor would."""
 _LIKE_THE_SECOND = {"to", "type_as", "expand_as", "view_as", "reshape_as"}
+_COMPARISONS = {"lt": "gt", "gt": "lt", "le": "ge", "ge": "le", "eq": "eq", "ne": "ne"}
+MIRRORED = _COMPARISONS | {f"__{name}__": f"__{other}__" for name, other in _COMPARISONS.items()}
 _UNSET = {"empty", "empty_like", "new_empty"}
 
 
@@ -106,6 +108,10 @@ class Call:
         """A hash of those among its arguments. All layers must agree on them."""
         given = [one for one in (*self.args, *self.kwargs.values()) if type(one) in (bool, int, float)]
         return f"={zlib.crc32(repr(given).encode()):x}" if given else "="
+
+    def may_be_mirrored(self) -> bool:
+        """Python turns `a < b` into `b > a` if only `b` is of a subclass, as a stand-in is."""
+        return self.name in MIRRORED and type(self.args[0]) is not Tensor and type(self.args[-1]) is Tensor
 
     def generators(self) -> list[torch.Generator]:
         """Those that `forward` has made for itself."""

@@ -17,7 +17,7 @@ import torch
 from torch import Tensor, nn
 
 from unbroken.cutting.backward_reads import BackwardReads
-from unbroken.cutting.calls import Anatomy, Call, Observer
+from unbroken.cutting.calls import MIRRORED, Anatomy, Call, Observer
 from unbroken.cutting.changes import OTHER_WAY, Changes
 from unbroken.cutting.generators import Marks, set_state
 from unbroken.cutting.older_cuts import OlderCuts, is_of_an_older_run
@@ -185,6 +185,9 @@ class Replay(Observer):
         if self._passed:  # `forward` has caught the end, or is cleaning up.
             raise Reached
         self._layer = self._outline.layer_of(self._layer, self.block_of(call), self._weights_of(call))
+        if self._answered < len(self._log) and call.may_be_mirrored():
+            is_mirrored = _parsed(self._log[self._answered])[0] == MIRRORED[call.name]
+            call.name = MIRRORED[call.name] if is_mirrored else call.name
         key = key_of(self._layer, call.name, self._counts)
         self._backward_reads.enter(self._layer)
         if self._answered < len(self._log):

@@ -230,6 +230,8 @@ class SharedReplay(Replay):
     def _make_for(self, guest: Guest, call: Call, key: str) -> Any:
         if call.runs_the_job_s_code and not call.is_unit:  # Nothing shows what an `autograd.Function` leads to.
             raise Differ
+        if not call.is_unit and call.may_be_mirrored():
+            raise Differ
         twins, self._twins_of_the_call = self._twins_of_the_call, None
         if call.is_unit and not (twins := twins or self._twins(guest, call.name)):
             raise Differ
