@@ -12,7 +12,7 @@ from unbroken.plan.schedule import stage_of_chunk
 
 StageChunks = tuple[tuple[int, int], ...]
 """The start and stop of the layers in each of a stage's model chunks."""
-
+Slices = tuple[tuple[str, range], ...]
 
 _quotas = lru_cache(maxsize=256)(balance_quotas)
 
@@ -87,20 +87,26 @@ class CandidateGroup:
         return Counter(worker.site for worker in self.workers)
 
     @cached_property
-    def slices(self) -> list[tuple[str, range]]:
+    def slices(self) -> Slices:
         """Each run of workers in one site, with its slice of the order in which micro-batches are assigned."""
         if len(self.sites) == 1:
-            return [(self.workers[0].site, range(sum(self.quotas)))]
+            return ((self.workers[0].site, range(sum(self.quotas))),)
         slices, start = [], 0
         for site, run in groupby(zip(self.workers, self.quotas, strict=True), key=lambda pair: pair[0].site):
             slices.append((site, range(start, start + sum(quota for _, quota in run))))
             start = slices[-1][1].stop
-        return slices
+        return tuple(slices)
 
     @cached_property
     def holdings(self) -> Counter[frozenset[str]]:
         """How many of the workers hold each set of layer states. Those that hold none are left out."""
         return Counter(worker.layer_states for worker in self.workers if worker.layer_states)
+
+    @cached_property
+    def largest_holders(self) -> dict[frozenset[str], int]:
+        """For each of the `holdings`, the most memory that one of its workers has."""
+        by_memory = sorted(self.workers, key=attrgetter("memory"))
+        return {worker.layer_states: worker.memory for worker in by_memory if worker.layer_states}
 
     @cached_property
     def both_ways(self) -> "CandidateGroup":
@@ -112,7 +118,7 @@ class CandidateLayout:
     def __init__(self, cuts: Sequence[int], dp_groups: Sequence[CandidateGroup]) -> None:
         """`cuts` lists the first layer of each model chunk, followed by the number of layers."""
         self.cuts, self.dp_groups = tuple(cuts), tuple(dp_groups)
-        self.chunk_stages = [stage_of_chunk(chunk, len(dp_groups)) for chunk in range(len(cuts) - 1)]
+        self.chunk_stages = _chunk_stages(len(cuts) - 1, len(dp_groups))
         self.chunks_per_stage = len(self.chunk_stages) // len(dp_groups)
         self.world_size = sum(dp_group.size for dp_group in dp_groups)
 
@@ -141,8 +147,13 @@ class CandidateLayout:
         return CandidateLayout(self.cuts, dp_groups)
 
 
+@lru_cache(maxsize=256)
+def _chunk_stages(chunks: int, stages: int) -> tuple[int, ...]:
+    return tuple(stage_of_chunk(chunk, stages) for chunk in range(chunks))
+
+
 def chunks_by_stage(cuts: Sequence[int], stages: int) -> list[StageChunks]:
     chunks: list[StageChunks] = [()] * stages
-    for chunk, ends in enumerate(pairwise(cuts)):
-        chunks[stage_of_chunk(chunk, stages)] += (ends,)
+    for stage, ends in zip(_chunk_stages(len(cuts) - 1, stages), pairwise(cuts), strict=True):
+        chunks[stage] += (ends,)
     return chunks

@@ -78,7 +78,7 @@ class Chain:
 
         def need(start: int) -> float:
             size = max(round(seconds(start) / pace / self._mean_speed), self._fewest)
-            return self._costs.worker_memory([(start, stop, self._limit(later / size, size))])
+            return self._costs.cached_memory(((start, stop, self._limit(later / size, size)),), False)
 
         first = bisect_left(free, need(stop - 1), key=_memory)
         able = free[first : first + self._most]

@@ -15,7 +15,7 @@ from unbroken.plan import butterfly
 from unbroken.plan.candidate import CandidateGroup, CandidateLayout
 from unbroken.plan.costs import ChunkCost, Costs, held_bytes, is_lockstep
 from unbroken.plan.layout import Chunk, Layout, LayoutConfig, can_run_both_ways
-from unbroken.plan.schedule import TRAITS, schedule_of
+from unbroken.plan.schedule import TRAITS, schedule_of, stage_of_chunk
 from unbroken.plan.sites import SiteLinks
 from unbroken.preflight.profile import JobProfile
 
@@ -86,6 +86,14 @@ class CostModel:
         fit = self._in_flight_limits(candidate)
         return self.seconds_ignoring_memory(candidate, min(fit[1], len(candidate.dp_groups))) if fit else math.inf
 
+    def fits(self, candidate: CandidateLayout) -> bool:
+        """Whether the step time is finite. That is far quicker to tell than the time itself."""
+        lowest_limits = self._limits([0] * len(candidate.chunk_stages), 0)
+        return self._has_enough_stages(candidate) and self._fits(candidate, lowest_limits)
+
+    def _has_enough_stages(self, candidate: CandidateLayout) -> bool:
+        return len(candidate.dp_groups) >= self._config.stages or self.is_bidirectional(candidate)
+
     def lacks_memory(self, candidate: CandidateLayout) -> bool:
         """Whether workers would wait because their neighbours have no room for enough micro-batches in flight."""
         fit = self._in_flight_limits(candidate)
@@ -148,21 +156,22 @@ class CostModel:
             deferred[stage] += deferrable * makespan
             closing[stage] -= seconds * dp_group.makespan
         finishes, fill, drain, round_trip = [], 0.0, 0.0, sum(forwards) + sum(backwards)
+        is_bidirectional = self.is_bidirectional(candidate)
+        largest_from = [*accumulate((dp_group.size for dp_group in reversed(dp_groups)), max)][::-1]
         for stage, dp_group in enumerate(dp_groups):  # A stage's first chunk has the stage's number.
             closing[stage] *= 1 + _ALL_REDUCE_DELAY * max(math.log2(dp_group.size / _SMALL_GROUP), 0)
             round_trip -= forwards[stage] + backwards[stage]
             # With one chunk, a worker may run out of forward passes before its first gradient comes back.
             ahead = forwards[stage] / _REMOTE_BUBBLE_FACTOR * max(self._micro_batches / dp_group.size - 1, 0)
             starved = _STARVED_SHARE * max(round_trip - ahead, 0.0) if candidate.chunks_per_stage == 1 else 0.0
-            if self.is_bidirectional(candidate):
+            if is_bidirectional:
                 # While micro-batches travel from its first chunk to its second, and back, it has only the first's work.
                 away = sum(forwards[stage + 1 : -1 - stage]) + sum(backwards[stage + 1 : -1 - stage])
                 ahead = chunk_seconds[stage] * (self._micro_batches - dp_group.size) / dp_group.total_speed
                 starved = _STARVED_SHARE * max(away - max(ahead, 0.0) - deferred[stage], 0.0)
             finishes.append(fill + starved + passes[stage] + max(closing[stage], drain - deferred[stage]))
             # A small group needs several passes to give each worker of a large group its first micro-batch.
-            following = max(other.size for other in dp_groups[stage:])
-            rounds = 1 + _FAN_OUT_SHARE * (following / dp_group.size - 1)
+            rounds = 1 + _FAN_OUT_SHARE * (largest_from[stage] / dp_group.size - 1)
             fill, drain = fill + rounds * forwards[stage], max(drain, closing[stage]) + rounds * backwards[stage]
         last = max(finishes)
         soft: float = fmean((finish / last) ** _SOFT_MAXIMUM for finish in finishes) ** (1 / _SOFT_MAXIMUM)
@@ -170,7 +179,7 @@ class CostModel:
         if candidate.chunks_per_stage == 1:
             doublings = max(math.log2(candidate.world_size / _MANY_WORKERS), 0)
             seconds += _ONE_WAY_DELAY * doublings * sum(chunk_seconds) * (1 - 1 / len(dp_groups))
-        is_wide_v = candidate.world_size > _FEW_WORKERS and not self.is_bidirectional(candidate)
+        is_wide_v = candidate.world_size > _FEW_WORKERS and not is_bidirectional
         undelayed = max(len(dp_groups), _UNDELAYED_CHUNKS // 2 if is_wide_v else _UNDELAYED_CHUNKS)
         return seconds * (1 + _CHUNK_DELAY * max(len(chunk_seconds) - undelayed, 0))
 
@@ -265,9 +274,9 @@ class CostModel:
 
     def _in_flight_limits(self, candidate: CandidateLayout) -> tuple[list[int], float] | None:
         """The highest limit for each chunk that fits every worker's memory, and the resulting factor on step time."""
-        stages = len(candidate.dp_groups)
-        if stages < self._config.stages and not self.is_bidirectional(candidate):
+        if not self._has_enough_stages(candidate):
             return None
+        stages = len(candidate.dp_groups)
         sizes = [candidate.dp_groups[stage].size for stage in candidate.chunk_stages]
         total, so_far = sum(sizes), accumulate(sizes)
         later = [(total - fed) / size for fed, size in zip(so_far, sizes, strict=True)]  # Workers that each must feed.
@@ -283,7 +292,8 @@ class CostModel:
         return None
 
     def _limits(self, later: Sequence[float], multiple: float) -> list[int]:
-        return [self._traits.in_flight_limit(self._micro_batches, 1 + math.ceil(multiple * n)) for n in later]
+        limit, micro_batches = self._traits.in_flight_limit, self._micro_batches
+        return [limit(micro_batches, 1 + math.ceil(multiple * workers)) for workers in later]
 
     def _busy_later(self, candidate: CandidateLayout) -> list[float]:
         """For each chunk, the later workers that each of its own must feed, counting them only as far as they are busy.
@@ -299,12 +309,22 @@ class CostModel:
         return [round(workers / group.size, 1) for workers, group in zip(later, groups, strict=True)]
 
     def _fits(self, candidate: CandidateLayout, limits: Sequence[int], copies: int = 1) -> bool:
-        chunks: list[list[tuple[int, int, int]]] = [[] for _ in candidate.dp_groups]
-        for (stage, ends), limit in zip(candidate.chunks(), limits, strict=True):
-            chunks[stage].append((*ends, copies * min(limit, candidate.dp_groups[stage].largest_quota)))
-        groups = candidate.dp_groups
-        lockstep = is_lockstep([copies * limit for limit in limits], [group.size for group in groups])
-        return all(self._costs.worker_memory(chunks[s], lockstep) <= g.memory for s, g in enumerate(groups))
+        groups, cuts = candidate.dp_groups, candidate.cuts
+        lockstep = copies == 1 and is_lockstep(limits, [group.size for group in groups])
+        for group, own in zip(groups, _chunk_numbers(len(limits), len(groups)), strict=True):
+            chunks = [(cuts[i], cuts[i + 1], copies * min(limits[i], group.largest_quota)) for i in own]
+            if self._costs.cached_memory(tuple(chunks), lockstep) > group.memory:
+                return False
+        return True
+
+
+@lru_cache(maxsize=256)
+def _chunk_numbers(chunks: int, stages: int) -> list[list[int]]:
+    """The model chunks of each stage."""
+    numbers: list[list[int]] = [[] for _ in range(stages)]
+    for chunk in range(chunks):
+        numbers[stage_of_chunk(chunk, stages)].append(chunk)
+    return numbers
 
 
 def traffic(profile: JobProfile, layout: Layout, stage: int) -> tuple[float, float]:

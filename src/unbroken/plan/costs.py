@@ -113,6 +113,9 @@ class Costs:
         loads = [layer.load * _ACTIVATION_MARGIN for layer in layers]
         self._peaks, self._cuts = numpy.array([scratch, largest, loads]), numpy.array(self.bytes_at_cut)
         self.chunk = lru_cache(maxsize=_CACHED_CHUNKS)(self._chunk)
+        self.cached_memory = lru_cache(maxsize=4 * _CACHED_CHUNKS)(self.worker_memory)
+        """`worker_memory` for a tuple of chunks. A search asks about the same few again and again."""
+        self._state_bytes = {name: profile.state_bytes([name]) for name in profile.layer_states()}
         self._copies_in = lru_cache(maxsize=_CACHED_CHUNKS)(lambda cost, lockstep: float(_copies(cost, lockstep)))
 
     def _chunk(self, start: int, stop: int) -> ChunkCost[float]:
@@ -194,9 +197,8 @@ class Costs:
 
         It allows for two copies of one layer state, and for builders' temporaries that the heap keeps.
         """
-        size = self._profile.state_bytes
-        largest = max((size([name]) for name in missing), default=0)
-        return self._footprint + _BUFFER_BYTES + size(held) + 3 * size(missing) // 2 + 2 * largest
+        kept, received = (list(map(self._state_bytes.__getitem__, names)) for names in (held, missing))
+        return self._footprint + _BUFFER_BYTES + sum(kept) + 3 * sum(received) // 2 + 2 * max(received, default=0)
 
     def must_free(self, layout: Layout, worker: str, sent: Collection[str], memory: int) -> bool:
         """Whether a worker lacks the room for its place in a new layout beside the layer states that it has `sent`."""

@@ -109,9 +109,9 @@ class Guesses:
             options = ((proportional_cuts(seconds, shares, n), sizes) for n in chunk_counts for shares, sizes in shapes)
             proportional = [place(*option) for option in self._with_fitted_sizes(options, workers)]
             yield from proportional
-            if 1 in chunk_counts or all(cost_model.step_seconds(c) == math.inf for c in proportional):
+            if 1 in chunk_counts or not any(map(cost_model.fits, proportional)):
                 yield (candidate := place(cuts, balanced))
-                if cost_model.step_seconds(candidate) == math.inf:  # The cuts may fit only in lockstep.
+                if not cost_model.fits(candidate):  # The cuts may fit only in lockstep.
                     yield place(cuts, equal)
 
     def _chunk_counts(self, stages: int, workers: int) -> list[int]:

@@ -71,12 +71,17 @@ class Objective:
         """Whether a worker might have to free its old layer states to load its new ones."""
         # Most workers hold the same layer states as some other, and most candidates share chunks.
         self._held_layers, self._kept = cache(self._index_held_layers), cache(self._kept_while_loading)
+        self.reusable_bytes = cache(self._reusable_bytes)
         self._needed, self._scores = cache(self._layer_states), cache(self._score)
 
     def __call__(self, candidate: CandidateLayout) -> float:
         return self._scores(candidate)
 
-    def reusable_bytes(self, held: frozenset[str], chunks: StageChunks) -> int:
+    def fits(self, candidate: CandidateLayout) -> bool:
+        """Whether the score is finite."""
+        return self._cost_model.fits(candidate)
+
+    def _reusable_bytes(self, held: frozenset[str], chunks: StageChunks) -> int:
         """What a worker with these `held` layer states need not be sent. Even a layer with no state counts one byte."""
         layers, totals = self._held_layers(held)
         return sum(totals[bisect_left(layers, stop)] - totals[bisect_left(layers, start)] for start, stop in chunks)
@@ -96,9 +101,7 @@ class Objective:
 
         stages = list(zip(dp_groups, chunks_by_stage(candidate.cuts, len(dp_groups)), strict=True))
         if self._memory_is_tight and seconds < math.inf:
-            moves = {
-                (worker.layer_states, worker.memory, chunks) for group, chunks in stages for worker in group.workers
-            }
+            moves = [(*holder, chunks) for group, chunks in stages for holder in group.largest_holders.items()]
             seconds *= 1 + _LAST_COPY_PENALTY * bool(self._held.difference(*starmap(self._kept, moves)))
         transfers = [
             (self._missing_bytes(held, chunks), workers)

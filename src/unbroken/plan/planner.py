@@ -345,7 +345,7 @@ class Planner:
         options = []
         for candidate in candidates:
             objective = self._objective(candidate.workers, previous)
-            if objective(candidate) < math.inf:
+            if objective.fits(candidate):
                 in_two_racks = _in_two_racks(candidate, objective)
                 options.append((_Option(objective(in_two_racks), in_two_racks), objective))
         options.sort(key=lambda pair: self._rank(pair[0]))
@@ -383,7 +383,7 @@ class Planner:
         cost_model, domains = self._cost_model(workers), domains_of(workers)
         found = [local_search(candidate, cost_model, objective, self._layer_seconds) for candidate in finalists]
         if domains:  # Spreading can undo what the search has gained.
-            found = [spread(candidate, domains, objective) for candidate in dict.fromkeys([*found, *finalists])]
+            found = [spread(candidate, domains, objective.fits) for candidate in dict.fromkeys([*found, *finalists])]
         best = min(found, key=objective)
         return _Option(objective(best), best)
 
@@ -423,8 +423,8 @@ def _identity(candidate: CandidateLayout) -> tuple[object, ...]:
 
 def _in_two_racks(guess: CandidateLayout, objective: Objective) -> CandidateLayout:
     """Whether its groups can be spread over racks decides much of a guess's score, so that is tried at once."""
-    if objective.has_racks and objective(guess) < math.inf:
-        return spread(guess, domains_of(guess.workers), objective)
+    if objective.has_racks and objective.fits(guess):
+        return spread(guess, domains_of(guess.workers), objective.fits)
     return guess
 
 

@@ -7,13 +7,15 @@ site has whole pipelines, only the gradient sums do. The planner tries both.
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from functools import lru_cache, reduce
 from itertools import combinations, pairwise, permutations
+from operator import add
 from statistics import fmean
 from typing import NamedTuple
 
 from unbroken.plan import butterfly
-from unbroken.plan.candidate import CandidateGroup, CandidateLayout, WorkerSpec
+from unbroken.plan.candidate import CandidateLayout, Slices, WorkerSpec
 from unbroken.plan.costs import Costs
 
 Pair = frozenset[str]
@@ -35,6 +37,10 @@ class Crossing(NamedTuple):
     """The all-reduces."""
 
 
+_Move = tuple[int, Mapping[Pair, int]]
+"""A cut, and how many micro-batches go over each link there."""
+
+_UNMEASURED = SiteLink()
 _ALL_REDUCE_ROUND_TRIPS = 2
 _BUSY_LINK_DELAY = 0.05
 """This share of the time that a link carries activations delays even a step that is limited by its passes."""
@@ -46,7 +52,7 @@ class SiteLinks:
         self.measured = dict(measured or {})
 
     def between(self, pair: Pair) -> SiteLink:
-        return self.measured.get(pair, SiteLink())
+        return self.measured.get(pair, _UNMEASURED)
 
     def are_measured(self, workers: Sequence[WorkerSpec]) -> bool:
         """Whether each site of these workers has a measured link to another, or there is only one site."""
@@ -59,12 +65,12 @@ class SiteLinks:
         Activations cross while the workers compute, so they cost little until the link is full. But the pipeline
         takes longer to fill and drain, and the sums cross after all else.
         """
-        latency = 0.0
-        for cut, moved in _moves(candidate, bidirectional):
+        latency, moves = 0.0, list(_moves(candidate, bidirectional))
+        for cut, moved in moves:
             links = map(self.between, moved)
             latency += max((link.round_trip + 2 * costs.bytes_at_cut[cut] / link.rate for link in links), default=0)
         busiest = closing = 0.0
-        for pair, crossing in crossings(candidate, costs, bidirectional).items():
+        for pair, crossing in _crossings(candidate, costs, moves).items():
             link = self.between(pair)
             busiest = max(busiest, crossing.passes / link.rate)
             if crossing.sums:
@@ -99,34 +105,39 @@ class SiteLinks:
 
 
 def crossings(candidate: CandidateLayout, costs: Costs, bidirectional: bool) -> dict[Pair, Crossing]:
+    return _crossings(candidate, costs, _moves(candidate, bidirectional))
+
+
+def _crossings(candidate: CandidateLayout, costs: Costs, moves: Iterable[_Move]) -> dict[Pair, Crossing]:
     passes: dict[Pair, float] = defaultdict(float)
     sums: dict[Pair, float] = defaultdict(float)
-    for cut, moved in _moves(candidate, bidirectional):
+    for cut, moved in moves:
         for pair, micro_batches in moved.items():
             passes[pair] += micro_batches * costs.bytes_at_cut[cut]
     for stages, size in costs.sums_by_stages(candidate.cuts, candidate.chunk_stages).items():
-        members = sum((candidate.dp_groups[stage].sites for stage in stages), Counter[str]())
+        members = reduce(add, [candidate.dp_groups[stage].sites for stage in stages])
         for one, other in combinations(members, 2):
             crossing = butterfly.crossing_bytes(members[one], members[other], members.total(), int(size / 8))
             sums[frozenset((one, other))] += crossing
     return {pair: Crossing(passes[pair], sums[pair]) for pair in [*passes, *sums]}
 
 
-def _moves(candidate: CandidateLayout, bidirectional: bool) -> Iterator[tuple[int, Counter[Pair]]]:
-    """Each cut, with how many micro-batches go over each link there. See `assign_micro_batches` for who has which."""
+def _moves(candidate: CandidateLayout, bidirectional: bool) -> Iterator[_Move]:
+    """See `assign_micro_batches` for who has which micro-batch."""
     stages = len(candidate.dp_groups)
-    groups = [candidate.dp_groups[stage] for stage in candidate.chunk_stages]
-    for chunk, (before, after) in enumerate(pairwise(groups), start=1):
-        if len(before.sites.keys() | after.sites.keys()) > 1:
-            yield candidate.cuts[chunk], _moved(before, after, turns=bidirectional and chunk == stages)
+    slices = [candidate.dp_groups[stage].slices for stage in candidate.chunk_stages]
+    for chunk, (before, after) in enumerate(pairwise(slices), start=1):
+        if moved := _moved(before, after, bidirectional and chunk == stages):
+            yield candidate.cuts[chunk], moved
 
 
-def _moved(before: CandidateGroup, after: CandidateGroup, turns: bool) -> Counter[Pair]:
+@lru_cache(maxsize=4096)
+def _moved(before: Slices, after: Slices, turns: bool) -> Mapping[Pair, int]:
     """Where a bidirectional pipeline `turns`, the halves of the group swap their micro-batches."""
-    micro_batches, moved = sum(before.quotas), Counter[Pair]()
+    micro_batches, moved = before[-1][1].stop, Counter[Pair]()
     shifts = (micro_batches // 2, micro_batches // 2 - micro_batches) if turns else (0,)
-    for sender, sent in before.slices:
-        for receiver, taken in after.slices:
+    for sender, sent in before:
+        for receiver, taken in after:
             overlaps = (min(sent.stop, taken.stop + shift) - max(sent.start, taken.start + shift) for shift in shifts)
             if sender != receiver and (count := sum(max(overlap, 0) for overlap in overlaps)):
                 moved[frozenset((sender, receiver))] += count

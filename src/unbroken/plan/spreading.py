@@ -5,7 +5,6 @@ And no group is left to the few machines that draw most faults. Only workers of 
 more crosses the links between sites.
 """
 
-import math
 from collections.abc import Callable, Iterator, Sequence
 from itertools import islice
 from operator import attrgetter
@@ -29,14 +28,14 @@ def domains_of(workers: Sequence[WorkerSpec]) -> list[Domain]:
 
 
 def spread(
-    candidate: CandidateLayout, domains: Sequence[Domain], score: Callable[[CandidateLayout], float]
+    candidate: CandidateLayout, domains: Sequence[Domain], fits: Callable[[CandidateLayout], bool]
 ) -> CandidateLayout:
-    """Gives each group that is in one domain a worker of another, where one can be spared and the `score` is finite."""
+    """Gives each group that is in one domain a worker of another, where one can be spared and the result `fits`."""
     for domain in domains:
         for stage in range(len(candidate.dp_groups)):
             if _is_confined(candidate.dp_groups[stage].workers, domain):
                 swaps = islice(_swaps(candidate, stage, domain), _SWAPS_TRIED)
-                candidate = next((swap for swap in swaps if score(swap) < math.inf), candidate)
+                candidate = next(filter(fits, swaps), candidate)
     return candidate
 
 
@@ -49,8 +48,11 @@ def _swaps(candidate: CandidateLayout, stage: int, domain: Domain) -> Iterator[C
     """Those come first that surely fit, then those that mix two groups at once, then those that move the least."""
     groups, options = candidate.dp_groups, []
     own = min(reversed(groups[stage].workers), key=lambda worker: (-worker.memory, bool(worker.layer_states)))
+    own_domain = domain(own)
     for other, group in enumerate(groups):
-        foreign = [worker for worker in reversed(group.workers) if domain(worker) != domain(own)]
+        if own.site not in group.sites:
+            continue
+        foreign = [worker for worker in reversed(group.workers) if domain(worker) != own_domain]
         is_mixed = not _is_confined(group.workers, domain)
         for worker in foreign if len(foreign) > 1 or group.size == 1 else ():
             if worker.site != own.site:
