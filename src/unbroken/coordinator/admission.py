@@ -9,6 +9,7 @@ from collections.abc import Set
 
 from unbroken.comm import messages as m
 from unbroken.coordinator.balancer import Balancer
+from unbroken.coordinator.balancer.planning import StillPlanning
 from unbroken.coordinator.catch_up import CatchUpTracker
 from unbroken.coordinator.effects import EffectQueue
 from unbroken.coordinator.membership import Membership
@@ -52,7 +53,7 @@ class Admission:
         """If anything has changed, has the balancer plan for all available workers, and starts the newcomers in it."""
         live, catch_up = self._membership.live, self._catch_up
         workers = members | (self._outsiders(members) - self._membership.leaving)
-        if self._balancer.has_planned_for(workers):
+        if self._balancer.planning.pending or self._balancer.has_planned_for(workers):
             return
         catch_up.forget_all_but(live.keys() - members)
         held = {worker: frozenset(live[worker].state_hashes.digests) for worker in members}
@@ -61,7 +62,10 @@ class Admission:
         states = replayable | {worker: names for worker, names in held.items() if worker in workers}
         # A doubted worker needs a replica, which it gets by joining a stage that exists.
         keep_shape = bool(self._recovery.blame.doubted(workers))
-        future = self._balancer.propose(states, members, step, bool(catch_up.learners), keep_shape)
+        try:
+            future = self._balancer.propose(states, members, step, bool(catch_up.learners), keep_shape)
+        except StillPlanning:
+            return
         newcomers = set(future.workers) - held.keys()
         if len(workers) > 2 * len(members):  # Then waiting for them costs less than training without them.
             self._direct |= newcomers

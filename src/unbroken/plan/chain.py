@@ -12,6 +12,7 @@ from itertools import accumulate
 from operator import attrgetter
 from typing import NamedTuple
 
+from unbroken.plan.budget import Budget
 from unbroken.plan.candidate import WorkerSpec
 from unbroken.plan.costs import Costs
 
@@ -22,6 +23,8 @@ _TRIALS = 6
 _ENOUGH_REPLICAS = 6
 _LONGEST_FIRST_STAGE = 1.15
 """The first stage may be this much longer than the others, rather than leave an embedding to a stage of its own."""
+_STAGE_WORK = 35
+"""What a `Budget` is charged for each stage that is tried."""
 _memory = attrgetter("memory")
 
 
@@ -48,24 +51,25 @@ class Chain:
         self._most = self._fewest + math.ceil(2 * workers * max(self._longest, slowest_layer) / self._seconds)
         """The bounds on a group's size."""
 
-    def build(self) -> list[Link]:
+    def build(self, budget: Budget) -> list[Link]:
         """The stages of the fastest chain, in order. Empty if the workers run out even at a quarter of their pace."""
         low = self._seconds / self._speed
-        high, best = 4 * low, self._at_pace(4 * low)
+        high, best = 4 * low, self._at_pace(4 * low, budget)
         for _ in range(_TRIALS if best else 0):
             pace = math.sqrt(low * high)
-            if found := self._at_pace(pace):
+            if found := self._at_pace(pace, budget):
                 high, best = pace, found
             else:
                 low = pace
         return best
 
-    def _at_pace(self, pace: float) -> list[Link]:
+    def _at_pace(self, pace: float, budget: Budget) -> list[Link]:
         """A chain whose stages each pass on a micro-batch every `pace` seconds. Empty if the workers run out."""
         links, stop, later = list[Link](), self._layers, 0
         for site in reversed(self._sites):
             free = list(site)
             while stop and (link := self._stage_before(stop, free, later, pace)):
+                budget.spend(_STAGE_WORK)
                 links.append(link)
                 stop, later = link.start, later + len(link.workers)
         return [] if stop else links[::-1]

@@ -10,7 +10,6 @@ import numpy
 
 from unbroken.plan import butterfly
 from unbroken.plan.candidate import CandidateLayout, WorkerSpec
-from unbroken.plan.cost_model import CostModel
 from unbroken.plan.costs import Costs
 from unbroken.plan.cuts import CutSearch, dp_group_sizes, proportional_cuts, two_way_shares
 from unbroken.plan.layout import GOLDEN, LayoutConfig
@@ -34,6 +33,8 @@ _STAGES_TRIED = 128
 """The numbers of stages that are tried add up to about this at most, which bounds the time of a search."""
 MANY_WORKERS = 128
 """With more, each guess takes long to place. So those with the most chunks, which have never won, are left out."""
+_CUTTING_WORK = 200
+"""What a `Budget` is charged for each stage of balanced cuts."""
 
 _Shape = tuple[tuple[int, ...], tuple[int, ...]]
 """The cuts of a candidate, and the sizes of its groups."""
@@ -54,13 +55,13 @@ class Guesses:
         self._cuts, self.least_stages = cache(self._balanced_cuts), cache(self._least_stages)
 
     def all(
-        self, workers: Sequence[WorkerSpec], cost_model: CostModel, objective: Objective, ranks: Mapping[str, int]
+        self, workers: Sequence[WorkerSpec], objective: Objective, ranks: Mapping[str, int]
     ) -> Iterator[CandidateLayout]:
         sites = self._links.in_order(_speeds_mixed(workers))
         place = partial(self._placement.place, sites, objective, ranks)
         yield from starmap(place, self._two_way_guesses(workers))
         if len(sites) == 1:
-            yield from self._guesses(workers, cost_model, place)
+            yield from self._guesses(workers, objective, place)
             yield from self._tapered_guesses(workers, objective, ranks)
             return
         yield from starmap(place, self._within_sites(workers, sites))
@@ -68,7 +69,7 @@ class Guesses:
         if len(workers) > MANY_WORKERS:  # Each guess takes long, so only the kind that sends less is tried.
             seatings = [seats_side_by_side if self._sums_are_smaller(sites) else seats_in_turn]
         for seating in seatings:
-            yield from self._guesses(workers, cost_model, partial(place, seating=seating))
+            yield from self._guesses(workers, objective, partial(place, seating=seating))
 
     def _sums_are_smaller(self, sites: Sequence[Sequence[WorkerSpec]]) -> bool:
         """Whether fewer bytes cross between two sites if each has whole pipelines than if each has stages."""
@@ -90,13 +91,14 @@ class Guesses:
         limits = [self._traits.in_flight_limit(self._micro_batches, limit) for limit in limits]
         return self._cut_search(memory).balanced(limits, workers, self._micro_batches)
 
-    def _guesses(
-        self, workers: Sequence[WorkerSpec], cost_model: CostModel, place: _Place
-    ) -> Iterator[CandidateLayout]:
+    def _guesses(self, workers: Sequence[WorkerSpec], objective: Objective, place: _Place) -> Iterator[CandidateLayout]:
         """Candidates with equal and with balanced group sizes, for a few numbers of stages from the least that fits."""
         count, memory, seconds = len(workers), min(worker.memory for worker in workers), self._layer_seconds
         layers = len(seconds)
         for stages in self.depths(workers):
+            objective.budget.spend(
+                _CUTTING_WORK * stages
+            )  # Also if the cuts are cached, or a plan would depend on that.
             cuts = self._cuts(stages, count, memory, stages) or self._cuts(stages, count, memory, 1)
             if cuts is None:
                 continue
@@ -107,11 +109,13 @@ class Guesses:
                 shapes.append(((1,) * stages, equal))
             chunk_counts = self._chunk_counts(stages, count)
             options = ((proportional_cuts(seconds, shares, n), sizes) for n in chunk_counts for shares, sizes in shapes)
-            proportional = [place(*option) for option in self._with_fitted_sizes(options, workers)]
-            yield from proportional
-            if 1 in chunk_counts or not any(map(cost_model.fits, proportional)):
+            proportional = []
+            for option in self._with_fitted_sizes(options, workers):
+                proportional.append(place(*option))
+                yield proportional[-1]
+            if 1 in chunk_counts or not any(map(objective.fits, proportional)):
                 yield (candidate := place(cuts, balanced))
-                if not cost_model.fits(candidate):  # The cuts may fit only in lockstep.
+                if not objective.fits(candidate):  # The cuts may fit only in lockstep.
                     yield place(cuts, equal)
 
     def _chunk_counts(self, stages: int, workers: int) -> list[int]:

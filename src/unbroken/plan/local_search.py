@@ -11,20 +11,26 @@ from unbroken.plan.objective import Objective
 _MAX_MOVES = 8
 _MOVE_SHARE = 1 / 32
 """A move takes this share of a chunk's layers, and at least one."""
+_REGROUPING_WORK = 12
+"""What a `Budget` is charged for one round of moves, for each worker of an average group."""
 
 
 def local_search(
     start: CandidateLayout, cost_model: CostModel, objective: Objective, layer_seconds: Floats
 ) -> CandidateLayout:
     """Descends on step time alone, since a move may pay only after another. The objective picks from the path."""
-    path, seconds = [start], cost_model.step_seconds(start)
+    path, seconds = [start], objective.step_seconds(start)
     for _ in range(_MAX_MOVES):
-        moves = sorted(_moves(path[-1], cost_model, layer_seconds), key=cost_model.seconds_ignoring_memory)
-        better = next((move for move in moves[:8] if cost_model.step_seconds(move) < 0.999 * seconds), None)
+        if objective.budget.is_spent:
+            break
+        objective.budget.spend(_REGROUPING_WORK * start.world_size / len(start.dp_groups))
+        moves = sorted(_moves(path[-1], cost_model, layer_seconds), key=objective.seconds_ignoring_memory)
+        timed = ((move, objective.step_seconds(move)) for move in moves[:8] if objective.fits(move))
+        better = next((pair for pair in timed if pair[1] < 0.999 * seconds), None)
         if better is None:
             break
-        path.append(better)
-        seconds = cost_model.step_seconds(better)
+        path.append(better[0])
+        seconds = better[1]
     return min(path, key=objective)
 
 

@@ -9,6 +9,7 @@ from collections.abc import Sequence
 from functools import cache
 from itertools import accumulate, starmap
 
+from unbroken.plan.budget import Budget
 from unbroken.plan.candidate import CandidateLayout, StageChunks, WorkerSpec, chunks_by_stage
 from unbroken.plan.cost_model import CostModel
 from unbroken.plan.costs import Costs, quiesce_seconds
@@ -43,10 +44,12 @@ _ONE_RACK_PENALTY = 1.0
 """For a group in one rack, if there are two. Whoever names racks expects to lose one."""
 _LAST_COPY_PENALTY = 1.0
 """For making a layer state's last holder free it. Workers then wait for each other, and keep no spare copy."""
+_FIT_WORK, _LIMITS_WORK, _PREDICTION_WORK, _SITES_WORK, _HOLDING_WORK = 2, 10, 9, 6, 2
+"""What a `Budget` is charged for each chunk of a candidate, and for each set of layer states that a group holds."""
 
 
 class Objective:
-    """Scores candidate layouts for one set of workers, in seconds. Lower is better."""
+    """Scores candidate layouts for one set of workers, in seconds. Lower is better. Each answer is paid from `budget`."""
 
     def __init__(
         self,
@@ -55,7 +58,11 @@ class Objective:
         cost_model: CostModel,
         workers: Sequence[WorkerSpec],
         previous: Layout | None,
+        budget: Budget,
     ) -> None:
+        self.budget = budget
+        budget.spend(len(workers))
+        self._prediction_work = _PREDICTION_WORK + _SITES_WORK * (len({worker.site for worker in workers}) > 1)
         growth = len(workers) / len(previous.workers) if previous else math.inf
         self.is_fresh_start = growth >= _FRESH_START
         is_worth_keeping = previous and not self.is_fresh_start and min(map(len, previous.dp_groups)) > 1
@@ -79,7 +86,17 @@ class Objective:
 
     def fits(self, candidate: CandidateLayout) -> bool:
         """Whether the score is finite."""
+        self.budget.spend(_FIT_WORK * len(candidate.cuts))
         return self._cost_model.fits(candidate)
+
+    def step_seconds(self, candidate: CandidateLayout) -> float:
+        """Without any penalty."""
+        self.budget.spend((_LIMITS_WORK + self._prediction_work) * len(candidate.cuts))
+        return self._cost_model.step_seconds(candidate)
+
+    def seconds_ignoring_memory(self, candidate: CandidateLayout) -> float:
+        self.budget.spend(self._prediction_work * len(candidate.cuts))
+        return self._cost_model.seconds_ignoring_memory(candidate)
 
     def _reusable_bytes(self, held: frozenset[str], chunks: StageChunks) -> int:
         """What a worker with these `held` layer states need not be sent. Even a layer with no state counts one byte."""
@@ -90,7 +107,7 @@ class Objective:
         dp_groups = candidate.dp_groups
         smallest = min(dp_group.size for dp_group in dp_groups)
         repairs = (_REPAIR_PENALTY / max(dp_group.size - 1, 1) for dp_group in dp_groups)
-        seconds = self._cost_model.step_seconds(candidate)
+        seconds = self.step_seconds(candidate)
         seconds *= 1 + sum(min(max(penalty, _MIN_GROUP_PENALTY), _MAX_GROUP_PENALTY) for penalty in repairs)
         seconds *= 1 + _CHUNK_PENALTY * max(candidate.chunks_per_stage - 2, 0)
         seconds *= 1 + SINGLE_REPLICA_PENALTY * (smallest == 1)
@@ -108,6 +125,7 @@ class Objective:
             for group, chunks in stages
             for held, workers in group.holdings.items()
         ]
+        self.budget.spend(_HOLDING_WORK * len(transfers))
         largest = max((size for size, _ in transfers), default=0)
         receivers = sum(workers for size, workers in transfers if size)
         if largest:
@@ -126,6 +144,7 @@ class Objective:
     def _kept_while_loading(self, held: frozenset[str], memory: int, chunks: StageChunks) -> frozenset[str]:
         """Which of its `held` layer states a worker can keep while it loads these chunks."""
         needed = self._needed(chunks)
+        self.budget.spend(_HOLDING_WORK + (len(held) + len(needed)) / 8)
         all_fit = needed <= held or self._costs.loading_memory(held, needed - held) <= memory
         return held if all_fit else held & needed
 

@@ -19,6 +19,7 @@ from unbroken.plan.cuts import PLACES, spread_places
 
 _NARROW, _WIDE = 8, 1024
 """How many states a stage keeps: in a quick search, and in a thorough one, which is complete for any twelve workers."""
+_SEARCHED_COMPLETELY = 12
 _MIB = 1 << 20
 
 
@@ -68,7 +69,10 @@ class Packing:
         counts, ample = range(1, self._max_stages + 1), 2 * int(self._from_start(0)[1:].max())
 
         def suffice(count: int, memory: int) -> bool:
-            return self.find([*memories, *[memory] * count]) is not None
+            """This is asked dozens of times, for advice. So among many workers it may miss a pipeline that just fits."""
+            pool = sorted([*memories, *[memory] * count])[-self._max_stages :]
+            is_small = len(pool) <= _SEARCHED_COMPLETELY
+            return (self.find(pool) if is_small else self._search(pool, self._min_stages, _NARROW)) is not None
 
         def fewest(memory: int) -> int:
             return 1 + bisect_left(counts, True, key=lambda count: suffice(count, memory))

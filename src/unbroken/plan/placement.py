@@ -13,6 +13,8 @@ from unbroken.preflight.profile import JobProfile
 
 Seating = Callable[[Sequence[int], Sequence[int]], list[list[int]]]
 """Given the sizes of the sites and of the groups, says how many workers of each site go to each group."""
+_GROUP_WORK = 15
+"""What a `Budget` is charged for placing a group, besides its workers."""
 
 
 class Placement:
@@ -71,10 +73,12 @@ class Placement:
         """Fills groups of these `sizes` with each site's workers, so that they reuse the most of their state."""
         dp_groups: list[list[WorkerSpec]] = [[] for _ in sizes]
         stages = chunks_by_stage(cuts, len(sizes))
+        objective.budget.spend(_GROUP_WORK * len(sizes) + sum(sizes))
         for workers, seats in zip(sites, seating([*map(len, sites)], sizes), strict=True):
             unplaced: dict[frozenset[str], deque[int]] = defaultdict(deque)
             for index, worker in enumerate(workers):
                 unplaced[worker.layer_states].append(index)
+            objective.budget.spend(len(unplaced) * sum(map(bool, seats)))
             by_reuse = defaultdict(list)
             for stage, chunks in enumerate(stages):
                 for held, indices in unplaced.items() if seats[stage] else ():

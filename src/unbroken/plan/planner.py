@@ -4,6 +4,7 @@ import math
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from functools import cached_property, partial
+from operator import itemgetter
 from statistics import median_low
 from typing import NamedTuple
 
@@ -11,6 +12,7 @@ import numpy
 
 from unbroken.errors import Refused
 from unbroken.numerics.names import layer_name
+from unbroken.plan.budget import Budget
 from unbroken.plan.candidate import CandidateGroup, CandidateLayout, WorkerSpec, racks_to_spread_over
 from unbroken.plan.cost_model import REMOTE_BYTES_PER_SECOND, CostModel
 from unbroken.plan.costs import Costs, quiesce_seconds
@@ -46,6 +48,11 @@ _FINALISTS = 3
 """Local search starts from this many of the best guesses."""
 _MOST_GAINED = 1.35
 """Local search seldom improves a guess by more than this factor."""
+_FOR_ALL_WORKERS, _FOR_THE_FASTER_HALF = 0.7, 0.7
+_FOR_EQUALS, _FOR_CHAINS, _FOR_TEAMS, _FOR_GUESSES = 0.4, 0.5, 0.6, 0.7
+"""Each phase's share of the budget that is left when it begins."""
+_PREPARING_WORK = 4
+"""What the budget is charged for going through the workers once, for each of them."""
 
 
 class Plan(NamedTuple):
@@ -147,29 +154,36 @@ class Planner:
         previous: Layout | None = None,
         keep_shape: bool = False,
         fewest_spares: bool = False,
+        budget: Budget | None = None,
     ) -> Plan:
         """The best layout for `usable` workers. It stays close to the `previous` layout unless a change pays.
 
         With `keep_shape`, other numbers of stages or chunks are tried only if the previous ones no longer work.
         With `fewest_spares`, a worker gets a place if any can be found, even if the run is better off without it.
         """
+        budget = budget or Budget()
         distinct: dict[frozenset[str], frozenset[str]] = {}  # Equal sets compare at once only if they are one object.
         racks = racks_to_spread_over({worker.id: (worker.site, worker.rack) for worker in workers})
         workers = [
             w._replace(layer_states=distinct.setdefault(w.layer_states, w.layer_states), rack=racks[w.id])
             for w in workers
         ]
-        best = self._best(workers, previous, keep_shape, fewest_spares)
-        if not keep_shape and (halved := self._with_faster_half(best, workers, previous)):
-            return halved
+        budget.spend(_PREPARING_WORK * len(workers))
+        with budget.share(_FOR_ALL_WORKERS):
+            best = self._best(workers, previous, keep_shape, fewest_spares, budget)
+        with budget.share(_FOR_THE_FASTER_HALF):
+            if not keep_shape and (halved := self._with_faster_half(best, workers, previous, budget)):
+                return halved
         # Even with no micro-batch, a worker has to all-reduce and update, so a very slow worker holds up the rest.
         teams = [[worker for worker in workers if worker.speed > VERY_SLOW]]
         if not (keep_shape or fewest_spares):
             teams += self._without_a_site(best, workers)
+        teams = [team for team in teams if len(team) < len(workers)]
         plans = [best]
-        for team in teams:
-            if len(team) < len(workers) and self.usable(team):
-                without = self._best(team, previous, keep_shape, fewest_spares)
+        for tried, team in enumerate(budget.take(teams, suffices=bool)):
+            if self.usable(team):
+                with budget.share(1 / (len(teams) - tried)):
+                    without = self._best(team, previous, keep_shape, fewest_spares, budget)
                 plans += [] if self._loses_a_rack(best, without, workers) else [without]
         return min(plans, key=lambda plan: plan.seconds * (1 + SINGLE_REPLICA_PENALTY * (_replicas(plan) == 1)))
 
@@ -226,7 +240,12 @@ class Planner:
         return quiesce_seconds(len(workers)) + largest / TRANSFER_BYTES_PER_SECOND + _COLD_STEP * plan.seconds
 
     def _best(
-        self, workers: Sequence[WorkerSpec], previous: Layout | None, keep_shape: bool, fewest_spares: bool
+        self,
+        workers: Sequence[WorkerSpec],
+        previous: Layout | None,
+        keep_shape: bool,
+        fewest_spares: bool,
+        budget: Budget,
     ) -> Plan:
         """The best layout that uses all these workers, except those that are too small, or that would do harm."""
         largest = max(worker.memory for worker in workers)
@@ -234,28 +253,30 @@ class Planner:
         is_acceptable = partial(self._is_acceptable, present, len(workers))
         # Sizes often differ by too little to matter. The best layout for equals then suits these workers just as well.
         if all(worker.memory == largest for worker in workers):
-            same, costs_nothing = self._search(workers, previous, keep_shape).candidate, True
+            same, costs_nothing = self._search(workers, previous, keep_shape, budget).candidate, True
         else:
-            for_equals = self._search([worker._replace(memory=largest) for worker in workers], previous, keep_shape)
+            equals = [worker._replace(memory=largest) for worker in workers]
+            with budget.share(_FOR_EQUALS):
+                for_equals = self._search(equals, previous, keep_shape, budget)
             same = self._as_candidate(self._to_plan(for_equals.candidate).layout, workers)
-            costs_nothing = self._objective(workers, previous)(same) <= for_equals.score
+            costs_nothing = self._objective(workers, previous, budget)(same) <= for_equals.score
         if costs_nothing and is_acceptable(same, among_equals=True):
             return self._to_plan(same)
         if costs_nothing and present and present.world_size < len(workers) and not keep_shape:
             # The newcomers may be of use only in a layout that moves more state than the search was willing to.
-            anew = self._search(workers, None, keep_shape=False).candidate
+            anew = self._search(workers, None, keep_shape=False, budget=budget).candidate
             if self._step_seconds(anew) < self._step_seconds(present) and is_acceptable(anew, among_equals=True):
                 return self._to_plan(anew)
         if costs_nothing and present:  # A useless new machine must not keep out the workers of the present ones.
             machines = _machines(present)
             others = [worker for worker in workers if worker.host_name in machines]
             if present.world_size < len(others) < len(workers):
-                return self._best(others, previous, keep_shape, fewest_spares)
-        options = self._unequal_options(workers, previous, keep_shape)
+                return self._best(others, previous, keep_shape, fewest_spares, budget)
+        options = self._unequal_options(workers, previous, keep_shape, budget)
         if present:
             options = [option for option in options if is_acceptable(option.candidate, costs_nothing)]
             if not (options and costs_nothing):
-                options.append(_Option(self._objective(present.workers, previous)(present), present))
+                options.append(_Option(self._objective(present.workers, previous, budget)(present), present))
         return self._to_plan(min(options, key=partial(self._rank, fewest_spares=fewest_spares)).candidate)
 
     def _present(self, workers: Sequence[WorkerSpec], previous: Layout | None) -> CandidateLayout | None:
@@ -305,34 +326,44 @@ class Planner:
         return -candidate.world_size * fewest_spares, *map(bool, candidate.exposure), not is_as_asked, option.score
 
     def _unequal_options(
-        self, workers: Sequence[WorkerSpec], previous: Layout | None, keep_shape: bool
+        self, workers: Sequence[WorkerSpec], previous: Layout | None, keep_shape: bool, budget: Budget
     ) -> list[_Option]:
         """The previous layout adapted, the best layouts for the larger workers as equals, and some with fitted cuts."""
         options = []
         if previous:
             sizes = [len(dp_group) for dp_group in previous.dp_groups]
             needs = dict.fromkeys(tuple(self._unequal.needs(previous.cuts, sizes, s)) for s in IN_FLIGHT_SHARES)
-            options += self._improve_best(
-                filter(None, (self._placement.adapt(previous, workers, n) for n in needs)), previous
-            )
+            budget.spend(_PREPARING_WORK * len(workers) * len(needs))
+            adapted = filter(None, (self._placement.adapt(previous, workers, own) for own in needs))
+            with budget.share(1 if keep_shape else _FOR_EQUALS):
+                options += self._improve_best(adapted, previous, budget)
         if options and keep_shape:
             return options
         fewest = self.fewest_stages(workers) or 1
         typical = max(self.least_stages(median_low(worker.memory for worker in workers)) or 2 * fewest, fewest)
         depths = range(fewest, min(self._max_stages, len(workers), deepest(typical)) + 1)
-        reuse = self._objective(workers, previous).reusable_bytes
-        chains = self._improve_best(self._chains(workers, depths, reuse, previous), previous)
-        if chains and len(workers) > MANY_WORKERS:  # The other guesses would take long, and seldom win.
+        objective, is_large = self._objective(workers, previous, budget), len(workers) > MANY_WORKERS
+        with budget.share(1 if is_large else _FOR_CHAINS):
+            chains = self._improve_best(self._chains(workers, depths, objective, previous), previous, budget)
+        if chains and is_large:  # The other guesses would take long, and seldom win.
             return options + chains
-        teams = filter(self._fit_as_equals, teams_by_memory(workers))
-        options += [self._search(team, previous, keep_shape=False) for team in teams]
-        fitted = self._candidates(self._unequal.guesses(workers, depths, reuse), previous)
-        return options + chains + self._improve_best(fitted, previous)
+        with budget.share(1 - _FOR_TEAMS):
+            guesses = self._unequal.guesses(workers, depths, objective.reusable_bytes, budget)
+            fitted = self._improve_best(self._candidates(guesses, previous), previous, budget)
+        teams = [team for team in teams_by_memory(workers) if self._fit_as_equals(team)]
+        for tried, team in enumerate(teams):
+            if not (budget.is_spent and fitted):
+                with budget.share(1 / (len(teams) - tried)):
+                    options.append(self._search(team, previous, keep_shape=False, budget=budget))
+        return options + chains + fitted
 
     def _chains(
-        self, workers: Sequence[WorkerSpec], depths: range, reuse: Reuse, previous: Layout | None
+        self, workers: Sequence[WorkerSpec], depths: range, objective: Objective, previous: Layout | None
     ) -> Iterator[CandidateLayout]:
-        return self._candidates(self._unequal.chains(self._sites.in_order(workers), depths, reuse), previous)
+        sites = self._sites.in_order(workers)
+        return self._candidates(
+            self._unequal.chains(sites, depths, objective.reusable_bytes, objective.budget), previous
+        )
 
     def _candidates(self, guesses: Iterable[Guess], previous: Layout | None) -> Iterator[CandidateLayout]:
         ranks = ranks_in(previous)
@@ -340,14 +371,20 @@ class Planner:
             if len(groups) <= self._max_stages:
                 yield CandidateLayout(cuts, [self._placement.keep_ranks(group, ranks) for group in groups])
 
-    def _improve_best(self, candidates: Iterable[CandidateLayout], previous: Layout | None) -> list[_Option]:
+    def _improve_best(
+        self, candidates: Iterable[CandidateLayout], previous: Layout | None, budget: Budget
+    ) -> list[_Option]:
         """Improves the best few of the `candidates` that fit. Each may have other workers."""
-        options = []
-        for candidate in candidates:
-            objective = self._objective(candidate.workers, previous)
-            if objective.fits(candidate):
-                in_two_racks = _in_two_racks(candidate, objective)
-                options.append((_Option(objective(in_two_racks), in_two_racks), objective))
+
+        def scored() -> Iterator[tuple[_Option, Objective]]:
+            for candidate in candidates:
+                objective = self._objective(candidate.workers, previous, budget)
+                if objective.fits(candidate):
+                    in_two_racks = _in_two_racks(candidate, objective)
+                    yield _Option(objective(in_two_racks), in_two_racks), objective
+
+        with budget.share(_FOR_GUESSES):
+            options = list(budget.take(scored(), suffices=lambda pair: _has_replicas(pair[0].candidate)))
         options.sort(key=lambda pair: self._rank(pair[0]))
         finalists = 1 if options and options[0][0].candidate.world_size > MANY_WORKERS else _FINALISTS
         return [self._improve([one.candidate], objective) for one, objective in options[:finalists]]
@@ -356,47 +393,66 @@ class Planner:
         cost_model = self._cost_model(candidate.workers)
         return Plan(cost_model.to_layout(candidate), cost_model.step_seconds(candidate))
 
-    def _objective(self, workers: Sequence[WorkerSpec], previous: Layout | None) -> Objective:
-        return Objective(self._profile, self._costs, self._cost_model(workers), workers, previous)
+    def _objective(self, workers: Sequence[WorkerSpec], previous: Layout | None, budget: Budget) -> Objective:
+        return Objective(self._profile, self._costs, self._cost_model(workers), workers, previous, budget)
 
-    def _search(self, workers: Sequence[WorkerSpec], previous: Layout | None, keep_shape: bool) -> _Option:
+    def _search(
+        self, workers: Sequence[WorkerSpec], previous: Layout | None, keep_shape: bool, budget: Budget
+    ) -> _Option:
         """The best layout that uses all these workers. New cuts are made for the smallest of them."""
-        cost_model, objective = self._cost_model(workers), self._objective(workers, previous)
+        cost_model, objective = self._cost_model(workers), self._objective(workers, previous, budget)
+        budget.spend(_PREPARING_WORK * len(workers))
         adapted = self._placement.adapt(previous, workers) if previous else None
         finalists = [adapted] if adapted and objective(adapted) < math.inf else []
         if not (finalists and keep_shape):
-            guesses = [*self._guesses.all(workers, cost_model, objective, ranks_in(previous))]
-            best = min(guesses, key=objective, default=None)
-            if best and (cost_model.lacks_memory(best) or any(len(group.sites) > 1 for group in best.dp_groups)):
-                chains = self._chains(workers, self._guesses.depths(workers), objective.reusable_bytes, previous)
-                guesses += [guess for guess in chains if guess.world_size == len(workers)]
-            guesses = sorted((_in_two_racks(guess, objective) for guess in guesses), key=objective)
+            guesses = self._sorted_guesses(workers, previous, objective)
             requested = filter(cost_model.is_bidirectional, guesses) if self._traits.bidirectional else ()
             if feasible := [candidate for candidate in requested if objective(candidate) < math.inf]:
                 finalists, guesses = list(filter(cost_model.is_bidirectional, finalists)), feasible
             finalists += _finalists(guesses, objective)
         return self._improve(finalists, objective)
 
+    def _sorted_guesses(
+        self, workers: Sequence[WorkerSpec], previous: Layout | None, objective: Objective
+    ) -> list[CandidateLayout]:
+        """Those that use all the workers, with the best first."""
+        budget, guesses, found = objective.budget, [], []
+        with budget.share(_FOR_GUESSES):
+            for guess in budget.take(self._guesses.all(workers, objective, ranks_in(previous)), objective.fits):
+                guesses.append((objective(guess), guess))
+                found.append((objective(in_two_racks := _in_two_racks(guess, objective)), in_two_racks))
+        _, best = min(guesses, key=itemgetter(0), default=(0, None))
+        if best and (self._cost_model(workers).lacks_memory(best) or any(len(g.sites) > 1 for g in best.dp_groups)):
+            with budget.share(_FOR_CHAINS):
+                chains = self._chains(workers, self._guesses.depths(workers), objective, previous)
+                for guess in budget.take(chains, suffices=bool):
+                    if guess.world_size == len(workers):
+                        found.append((objective(in_two_racks := _in_two_racks(guess, objective)), in_two_racks))
+        return [guess for _, guess in sorted(found, key=itemgetter(0))]
+
     def _improve(self, finalists: Sequence[CandidateLayout], objective: Objective) -> _Option:
         """The best that local search makes of these candidates, which have the same workers."""
         workers = finalists[0].workers
         cost_model, domains = self._cost_model(workers), domains_of(workers)
         found = [local_search(candidate, cost_model, objective, self._layer_seconds) for candidate in finalists]
+        objective.budget.spend(len(workers))
         if domains:  # Spreading can undo what the search has gained.
-            found = [spread(candidate, domains, objective.fits) for candidate in dict.fromkeys([*found, *finalists])]
+            found = [spread(candidate, domains, objective) for candidate in dict.fromkeys([*found, *finalists])]
         best = min(found, key=objective)
         return _Option(objective(best), best)
 
-    def _with_faster_half(self, best: Plan, workers: Sequence[WorkerSpec], previous: Layout | None) -> Plan | None:
+    def _with_faster_half(
+        self, best: Plan, workers: Sequence[WorkerSpec], previous: Layout | None, budget: Budget
+    ) -> Plan | None:
         """A plan for the faster half of many hosts, if a step is mostly communication and enough replicas remain."""
-        if count_hosts(workers) <= MANY_HOSTS or 4 * self._ideal_seconds(workers) > best.seconds:
+        if budget.is_spent or count_hosts(workers) <= MANY_HOSTS or 4 * self._ideal_seconds(workers) > best.seconds:
             return None
         ranked = sorted(workers, key=lambda worker: (-worker.speed, not worker.layer_states))
         faster, slower = ranked[: len(ranked) // 2], ranked[len(ranked) // 2 :]
         held = frozenset[str]().union(*(worker.layer_states for worker in faster))
         if not self.usable(faster) or any(worker.layer_states - held for worker in slower):
             return None
-        halved = self.plan(faster, previous)
+        halved = self.plan(faster, previous, budget=budget)
         safe = _replicas(halved) >= _MIN_REPLICAS_AFTER_HALVING and not self._loses_a_rack(best, halved, workers)
         return halved if safe and halved.seconds < (1 - _MIN_HALVING_GAIN) * best.seconds else None
 
@@ -424,8 +480,14 @@ def _identity(candidate: CandidateLayout) -> tuple[object, ...]:
 def _in_two_racks(guess: CandidateLayout, objective: Objective) -> CandidateLayout:
     """Whether its groups can be spread over racks decides much of a guess's score, so that is tried at once."""
     if objective.has_racks and objective.fits(guess):
-        return spread(guess, domains_of(guess.workers), objective.fits)
+        objective.budget.spend(guess.world_size / 2)
+        return spread(guess, domains_of(guess.workers), objective)
     return guess
+
+
+def _has_replicas(candidate: CandidateLayout) -> bool:
+    """No lack of time is a reason to leave layers on one worker."""
+    return not candidate.exposure.on_one_worker
 
 
 def _layers_in_pairs(candidate: CandidateLayout) -> int:

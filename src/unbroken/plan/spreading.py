@@ -10,6 +10,7 @@ from itertools import islice
 from operator import attrgetter
 
 from unbroken.plan.candidate import CandidateLayout, WorkerSpec
+from unbroken.plan.objective import Objective
 
 Domain = Callable[[WorkerSpec], str | None]
 """Names what a worker shares with others: that it is often lost, its machine, or its rack."""
@@ -27,15 +28,17 @@ def domains_of(workers: Sequence[WorkerSpec]) -> list[Domain]:
     return [domain for domain in domains if len(set(map(domain, workers)) - {None}) > 1]
 
 
-def spread(
-    candidate: CandidateLayout, domains: Sequence[Domain], fits: Callable[[CandidateLayout], bool]
-) -> CandidateLayout:
-    """Gives each group that is in one domain a worker of another, where one can be spared and the result `fits`."""
+def spread(candidate: CandidateLayout, domains: Sequence[Domain], objective: Objective) -> CandidateLayout:
+    """Gives each group that is in one domain a worker of another, where one can be spared and the result fits.
+
+    This is for safety, so it is done even when the budget is spent.
+    """
     for domain in domains:
         for stage in range(len(candidate.dp_groups)):
             if _is_confined(candidate.dp_groups[stage].workers, domain):
+                objective.budget.spend(candidate.world_size / 2)
                 swaps = islice(_swaps(candidate, stage, domain), _SWAPS_TRIED)
-                candidate = next(filter(fits, swaps), candidate)
+                candidate = next(filter(objective.fits, swaps), candidate)
     return candidate
 
 

@@ -8,6 +8,7 @@ from functools import lru_cache, partial
 from heapq import heappush, heapreplace
 from itertools import chain, pairwise, product
 
+from unbroken.plan.budget import Budget
 from unbroken.plan.candidate import StageChunks, WorkerSpec, chunks_by_stage
 from unbroken.plan.chain import Chain
 from unbroken.plan.costs import Costs
@@ -19,6 +20,8 @@ IN_FLIGHT_SHARES = 2.0, 1.0, 0.5, 0.0
 """The in-flight limits that a worker may need room for, as multiples of those of 1F1B. 0 stands for lockstep."""
 _CHAIN_SHARES = 2.0, 1.0
 _DEPTHS_TRIED = 6
+_PACKING_WORK, _CUTTING_WORK, _SEATING_WORK = 60, 30, 4
+"""What a `Budget` is charged: for each stage of a quick packing, and of fitted cuts, and for each worker of a guess."""
 
 Groups = list[list[WorkerSpec]]
 Guess = tuple[tuple[int, ...], Groups]
@@ -32,23 +35,28 @@ class UnequalGuesses:
         self._costs, self._packing, self._traits, self._micro_batches = costs, packing, traits, micro_batches
         self._tables = lru_cache(maxsize=2)(costs.chunks_between)
 
-    def guesses(self, workers: Sequence[WorkerSpec], depths: range, reuse: Reuse) -> Iterator[Guess]:
+    def guesses(self, workers: Sequence[WorkerSpec], depths: range, reuse: Reuse, budget: Budget) -> Iterator[Guess]:
         """For a few of these numbers of stages. Among them is one that fits, with replicas if any layout has those."""
         ranked = sorted(workers, key=lambda worker: -worker.memory)
         memories = [worker.memory for worker in ranked]
-        found = [self._widest(memories, stages) for stages in depths[:: math.ceil(len(depths) / _DEPTHS_TRIED)]]
+        tried = depths[:: math.ceil(len(depths) / _DEPTHS_TRIED)]
+        found = [self._widest(memories, stages, budget) for stages in tried if not budget.is_spent]
         for replicas in (2, 1):
             if pipeline := self._packing.find_shortest(memories[replicas - 1 :: replicas]):
+                budget.spend(_PACKING_WORK * len(pipeline.memories))
                 found.append((pipeline, replicas))
         for pipeline, replicas in dict.fromkeys(filter(None, found)):
-            for cuts, share in dict.fromkeys(self._cuts(pipeline, ranked, replicas)):
+            for cuts, share in dict.fromkeys(self._cuts(pipeline, ranked, replicas, budget)):
                 for groups in self._fill(cuts, share, ranked, replicas):
-                    yield cuts, self._reseat(groups, cuts, self.needs(cuts, [replicas] * len(groups), share), reuse)
+                    needs = self.needs(cuts, [replicas] * len(groups), share)
+                    yield cuts, self._reseat(groups, cuts, needs, reuse, budget)
 
-    def chains(self, sites: Sequence[Sequence[WorkerSpec]], depths: range, reuse: Reuse) -> Iterator[Guess]:
+    def chains(
+        self, sites: Sequence[Sequence[WorkerSpec]], depths: range, reuse: Reuse, budget: Budget
+    ) -> Iterator[Guess]:
         """Each stage is in one site."""
         for team, share, stages in product(_teams(sites), _CHAIN_SHARES, dict.fromkeys((depths[0], depths[-1]))):
-            if links := Chain(self._costs, team, partial(self._limit, share=share), stages).build():
+            if links := Chain(self._costs, team, partial(self._limit, share=share), stages).build(budget):
                 cuts = (*(link.start for link in links), len(self._costs.bytes_at_cut) - 1)
                 groups, needs = [link.workers for link in links], [link.need for link in links]
                 placed = {worker.id for worker in chain(*groups)}
@@ -56,7 +64,7 @@ class UnequalGuesses:
                     own = [stage for stage, group in enumerate(groups) if group[0].site == site[0].site]
                     left = sorted((worker for worker in site if worker.id not in placed), key=lambda w: w.memory)
                     self._add_to_the_busiest(groups, own, left, cuts, needs)
-                yield cuts, self._reseat(groups, cuts, needs, reuse)
+                yield cuts, self._reseat(groups, cuts, needs, reuse, budget)
 
     def needs(self, cuts: Sequence[int], sizes: Sequence[int], share: float) -> list[float]:
         """The memory that a worker of each stage needs, if the groups have these `sizes`."""
@@ -74,10 +82,11 @@ class UnequalGuesses:
     def _is_lockstep(self, stages: int, share: float) -> bool:
         return self._traits.in_flight_limit(self._micro_batches, 1 + math.ceil(share * (stages - 1))) == 1
 
-    def _widest(self, memories: Sequence[int], stages: int) -> tuple[Pipeline, int] | None:
+    def _widest(self, memories: Sequence[int], stages: int, budget: Budget) -> tuple[Pipeline, int] | None:
         """The pipeline of so many `stages` with the most replicas. The workers with these `memories` join in turn."""
 
         def pipeline(replicas: int) -> Pipeline | None:
+            budget.spend(_PACKING_WORK * stages)
             return self._packing.find_quickly(memories[replicas - 1 :: replicas][:stages])
 
         most = len(memories) // stages
@@ -87,7 +96,7 @@ class UnequalGuesses:
         return (found, most) if found else None
 
     def _cuts(
-        self, pipeline: Pipeline, ranked: Sequence[WorkerSpec], replicas: int
+        self, pipeline: Pipeline, ranked: Sequence[WorkerSpec], replicas: int, budget: Budget
     ) -> Iterator[tuple[tuple[int, ...], float]]:
         """Balanced cuts for a few orders of the pipeline's groups, each with the in-flight share that it has room for.
 
@@ -105,6 +114,7 @@ class UnequalGuesses:
         for order in (groups, [*groups[1:], groups[0]], packed):
             speeds = [sum(worker.speed for worker in group) for group in order]
             for share in IN_FLIGHT_SHARES:
+                budget.spend(_CUTTING_WORK * stages)
                 limits = [self._limit(stages - 1 - stage, replicas, share) for stage in range(stages)]
                 needs = [memory(limit, self._is_lockstep(stages, share)) for limit in limits]
                 fitting = [need <= group[-1].memory for need, group in zip(needs, order, strict=True)]
@@ -150,19 +160,23 @@ class UnequalGuesses:
                 speeds[stage] += worker.speed
                 heapreplace(possible, urgency(stage))
 
-    def _reseat(self, groups: Groups, cuts: Sequence[int], needs: Sequence[float], reuse: Reuse) -> Groups:
+    def _reseat(
+        self, groups: Groups, cuts: Sequence[int], needs: Sequence[float], reuse: Reuse, budget: Budget
+    ) -> Groups:
         """Lets the workers of a site change places so that they can keep the state that they hold.
 
         The stage that needs the most chooses first. Whichever workers it takes, enough remain for the later ones.
         """
         stage_of = {worker: stage for stage, group in enumerate(groups) for worker in group}
         holdings = {worker.layer_states for worker in stage_of}
+        budget.spend(_SEATING_WORK * len(stage_of))
         if not any(holdings):
             return groups
         seated, chunks = list(groups), chunks_by_stage(cuts, len(groups))
         for stage in sorted(range(len(groups)), key=lambda stage: -needs[stage]):
             reusable = {held: reuse(held, chunks[stage]) for held in holdings}
             able = [worker for worker in stage_of if worker.memory >= needs[stage]]
+            budget.spend(len(able) / 2 + len(holdings))
             able.sort(key=lambda w: (-reusable[w.layer_states], bool(w.layer_states), stage_of[w] != stage))
             seats = Counter(worker.site for worker in groups[stage])
             seated[stage] = [w for site, count in seats.items() for w in [w for w in able if w.site == site][:count]]

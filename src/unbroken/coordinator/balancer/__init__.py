@@ -4,16 +4,17 @@
 - Each worker's quota of micro-batches, after any step, by its estimated speed (speeds.py) and by how often it
   stalls (unsteady.py). This needs no quiesce.
 - The price of the links between sites (site_links.py).
-- The layout, once a better one would have paid for the change (challenger.py). The search is in plan/planner.py.
-  The new layout stays unless it measures slower (layout_trial.py).
+- The layout, once a better one would have paid for the change (challenger.py). The search is in plan/planner.py,
+  and runs in slices (planning.py). The new layout stays unless it measures slower (layout_trial.py).
 """
 
 import math
 import statistics
 from collections import defaultdict, deque
 from collections.abc import Iterable, Mapping, Sequence, Set
-from functools import partial
+from functools import cache, partial
 from itertools import islice
+from typing import NamedTuple
 
 import msgspec
 
@@ -25,12 +26,14 @@ from unbroken.coordinator.balancer.first_speeds import FirstSpeeds, machine
 from unbroken.coordinator.balancer.layer_drift import LayerDrift
 from unbroken.coordinator.balancer.layout_trial import LayoutTrial
 from unbroken.coordinator.balancer.losses import Losses
+from unbroken.coordinator.balancer.planning import SHORT_WORK, Planning, Request
 from unbroken.coordinator.balancer.site_links import SiteLinkMeter
 from unbroken.coordinator.balancer.speeds import JUMP, SAMPLE_SECONDS, Speeds
 from unbroken.coordinator.balancer.unsteady import UnsteadyWorkers
 from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.membership import Membership
 from unbroken.coordinator.witnesses import checks_all, racks_in
+from unbroken.plan.budget import Budget
 from unbroken.plan.candidate import WorkerSpec, is_in_one_rack
 from unbroken.plan.cost_model import REMOTE_BYTES_PER_SECOND
 from unbroken.plan.costs import Costs
@@ -55,11 +58,24 @@ _PAUSE, _RECENT_STEPS = 10, 10
 """A step whose passes took this many times as long as in any recent step had a pause, and says nothing about speeds."""
 
 
+class _Search(NamedTuple):
+    """A plan for the next proposal, which may take several turns of the loop."""
+
+    request: Request
+    available: Set[str]
+    terms: tuple[Set[str], bool, bool]
+    """The members, whether there are learners, and whether the shape must be kept."""
+    foreseeable_seconds: float
+
+
 class Balancer:
     def __init__(self, config: CoordinatorConfig, membership: Membership) -> None:
         self.layout: Layout | None = None
         """The last layout that was in force, under this coordinator or an earlier one."""
         self.profile, self.planner = config.profile, Planner(config.profile, config.layout_config)
+        self.planning = Planning()
+        self._search: _Search | None = None
+        self._shallow_planner = cache(self._planner_for)
         self.first_speeds = FirstSpeeds(config.speeds, membership)
         self.speeds = Speeds(config.profile, config.deadline, self.first_speeds.of)
         self.step_seconds = 0.0
@@ -191,7 +207,7 @@ class Balancer:
             self._unsteady.observe(layout, votes)
         running = [vote.busy - vote.queued for vote in votes.values()]
         self._is_futile = self._membership.is_large_run and max(running) < _NEGLIGIBLE * self._trial.step_seconds
-        shifted = change > 0 and not self._is_futile and self._has_shifted(self.layout)
+        shifted = change > 0 and not self._is_futile and self._has_shifted(self.layout, self.planned_for)
         if shifted and change > JUMP:
             self._trial.forget_old_speeds()
         mean_running = statistics.fmean(running, weights=[*map(self.speeds.of, votes)])
@@ -236,9 +252,15 @@ class Balancer:
 
     def _plan_anew(self) -> None:
         """After a measurement of the job or the network, which should last."""
-        self.planner = Planner(self.profile, self._config.layout_config, self._link, self._site_meter.links)
+        self._drop_search()
+        self.planner = self._planner_for(self._config.layout_config.max_stages)
+        self._shallow_planner.cache_clear()
         self._plan_is_stale, self._searched_at, self._challenger = True, (), None
         self._foreseeable_seconds = _LAYER_TIMES_LAST_SECONDS
+
+    def _planner_for(self, max_stages: int | None) -> Planner:
+        config = msgspec.structs.replace(self._config.layout_config, max_stages=max_stages)
+        return Planner(self.profile, config, self._link, self._site_meter.links)
 
     def rebalance_quotas(self) -> Quotas:
         """The quotas for the next step. Empty if they stay as they are."""
@@ -270,25 +292,39 @@ class Balancer:
         return False
 
     # Layouts. `held` has the available workers, each with the names of the layer states that it holds.
+    # Each method that plans may raise `StillPlanning`.
 
     def plan(self, held: Mapping[str, frozenset[str]]) -> Layout:
         """A quick plan, for when all workers are waiting."""
-        return self.planner.plan([self._candidate(*pair) for pair in held.items()], self.layout, keep_shape=True).layout
+        return self._plan_for_waiting_workers(
+            Request(self.planner, self._candidates(held), self.layout, keep_shape=True)
+        )
 
     def plan_shallow(self, held: Mapping[str, frozenset[str]]) -> Layout:
         """A plan with the fewest stages, and so with the most replicas."""
-        candidates = [self._candidate(*pair) for pair in held.items()]
-        stages = self.planner.fewest_stages(candidates)
-        config = msgspec.structs.replace(self._config.layout_config, max_stages=stages)
-        return Planner(self.profile, config, self._link, self._site_meter.links).plan(candidates).layout
+        candidates = self._candidates(held)
+        planner = self._shallow_planner(self.planner.fewest_stages(candidates))
+        return self._plan_for_waiting_workers(Request(planner, candidates))
 
     def plan_as_equals(self, held: Mapping[str, frozenset[str]]) -> Layout:
         """A plan that leaves out no worker for being slow, and as few as it can for being small."""
-        candidates = [self._candidate(*pair)._replace(speed=1.0) for pair in held.items()]
-        return self.planner.plan(candidates, fewest_spares=True).layout
+        candidates = tuple(worker._replace(speed=1.0) for worker in self._candidates(held))
+        return self._plan_for_waiting_workers(Request(self.planner, candidates, fewest_spares=True))
+
+    def _plan_for_waiting_workers(self, request: Request) -> Layout:
+        self._drop_search()
+        return self.planning.plan(request).layout
+
+    def _drop_search(self) -> None:
+        """What the search was to look into is left to the next."""
+        if search := self._search:
+            self.planning.cancel(search.request)
+            self._search, self._plan_is_stale = None, True
+            self._foreseeable_seconds = max(self._foreseeable_seconds, search.foreseeable_seconds)
+            self._searched_at = self._searched_at if search.request.keep_shape else ()
 
     def has_planned_for(self, workers: Set[str]) -> bool:
-        return workers == self.planned_for and not self._plan_is_stale
+        return workers == self.planned_for and not (self._plan_is_stale or self._search)
 
     def propose(
         self,
@@ -300,17 +336,27 @@ class Balancer:
     ) -> Layout:
         """Plans while the workers compute, and keeps the result as the `proposal` if it is worth switching to."""
         assert self.layout is not None
-        self.planned_for, self._plan_is_stale = set(held), False
-        foreseeable, self._foreseeable_seconds, self._promise = self._foreseeable_seconds, 0.0, 0.0
-        candidates = [self._candidate(worker, held[worker]) for worker in sorted(held)]
+        terms = set(members), has_learners, keep_shape
+        # Workers that have arrived during a search wait for the next. Or none might end while hosts trickle in.
+        if self._search and not (self._search.terms == terms and self._search.available <= held.keys()):
+            self._drop_search()
+        available = self._search.available if self._search else set(held)
+        candidates = [self._candidate(worker, held[worker]) for worker in sorted(available)]
         seconds = self.planner.predict(self.layout, candidates)
-        if not (keep_shape or has_learners) and (proven := self._proven_layout(seconds, candidates)):
-            self.proposal, self._proposal_is_faster = self._with_balanced_quotas(proven), True
-            return self.proposal
-        # A search among all layouts takes long in a large run, so usually the present layout is only adapted.
-        if search := not (keep_shape or self._is_futile) and self._has_shifted(self.layout):
-            self._searched_at = self._capacities(self.layout)
-        plan = self.planner.plan(self.planner.usable(candidates), self.layout, not search, fewest_spares=keep_shape)
+        if self._search is None:
+            foreseeable, self._foreseeable_seconds, self._plan_is_stale = self._foreseeable_seconds, 0.0, False
+            if not (keep_shape or has_learners) and (proven := self._proven_layout(seconds, candidates)):
+                self.proposal, self._proposal_is_faster = self._with_balanced_quotas(proven), True
+                self.planned_for = available
+                return self.proposal
+            # A search among all layouts takes long in a large run, so usually the present layout is only adapted.
+            if is_full := not (keep_shape or self._is_futile) and self._has_shifted(self.layout, available):
+                self._searched_at = self._capacities(self.layout, available)
+            workers = tuple(self.planner.usable(candidates))
+            request = Request(self.planner, workers, self.layout, not is_full, fewest_spares=keep_shape)
+            self._search = _Search(request, available, terms, foreseeable)
+        plan, foreseeable = self.planning.plan(self._search.request), self._search.foreseeable_seconds
+        self._search, self.planned_for, self._promise = None, available, 0.0
         if len(set(map(m.machine_of, plan.layout.workers))) == 1 and checks_all(self._membership.live):
             self.proposal = self.layout if has_learners else None  # The second machine stays, however slow it is.
             return self.layout
@@ -331,6 +377,7 @@ class Balancer:
         """The previous layout if that measured faster, or a challenger that has won. A step now takes `seconds`."""
         assert self.layout is not None
         if fallback := self._trial.fallback:
+            self._promise = 0.0
             members = set(self.layout.workers)
             if fallback.quotas and set(fallback.workers) == members:
                 return fallback
@@ -353,6 +400,7 @@ class Balancer:
 
     def take_proposal(self, workers: Sequence[str], step: int, repairing: bool) -> Layout | None:
         """Call this when `workers` are laid out. Returns the proposal, if it suits them and there is no repair."""
+        self._drop_search()
         lost = set(self.layout.workers if self.layout else ()).difference(workers)
         self._losses.note(map(m.machine_of, lost), self._membership.now)
         proposal, planned_for = self.proposal, self.planned_for
@@ -388,21 +436,27 @@ class Balancer:
         assert self.layout is not None
         unmixed = _on_one_host(self.layout)
         workers = self.usable(members) if unmixed else []
-        return bool(workers) and _on_one_host(self.plan({w: held[w] for w in workers})) < unmixed
+        if not workers:
+            return False
+        request = Request(self.planner, self._candidates({w: held[w] for w in workers}), self.layout, keep_shape=True)
+        return _on_one_host(request.solve(Budget(SHORT_WORK)).layout) < unmixed
 
     def _sure_gain(self, before: float, after: float) -> float:
         """The seconds between two predicted step times, less their likely error. A real step may be much longer."""
         error = _PREDICTION_ERROR + self._trial.broken_promise
         return before - after - error * max(after, self._trial.step_seconds) if after < math.inf else -math.inf
 
-    def _capacities(self, layout: Layout) -> list[float]:
+    def _capacities(self, layout: Layout, available: Set[str]) -> list[float]:
         """How many workers may be too slow to use, the total speed of all workers, and that of each group."""
-        very_slow = sum(self.speeds.of(worker) <= VERY_SLOW for worker in self.planned_for)
-        return [very_slow, *(sum(map(self.speeds.of, group)) for group in (self.planned_for, *layout.dp_groups))]
+        very_slow = sum(self.speeds.of(worker) <= VERY_SLOW for worker in available)
+        return [very_slow, *(sum(map(self.speeds.of, group)) for group in (available, *layout.dp_groups))]
 
-    def _has_shifted(self, layout: Layout) -> bool:
-        now, then = self._capacities(layout), self._searched_at
+    def _has_shifted(self, layout: Layout, available: Set[str]) -> bool:
+        now, then = self._capacities(layout, available), self._searched_at
         return len(now) != len(then) or not all(map(partial(math.isclose, rel_tol=_MIN_SHIFT), now, then))
+
+    def _candidates(self, held: Mapping[str, frozenset[str]]) -> tuple[WorkerSpec, ...]:
+        return tuple(self._candidate(worker, layer_states) for worker, layer_states in held.items())
 
     def _candidate(self, worker: str, layer_states: frozenset[str] = frozenset()) -> WorkerSpec:
         peer, speed = self._membership.live[worker].peer, self.speeds.of(worker)
