@@ -1,8 +1,8 @@
 """A stand-in for coordinator/server.py. It runs the real `Coordinator` and `Lease`."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import replace
-from functools import cache, lru_cache
+from functools import cache
 from typing import TYPE_CHECKING, Any
 
 from tests.simulation.arithmetic import Shape
@@ -11,9 +11,10 @@ from tests.simulation.etcd import ElectionClient
 from tests.simulation.storage_thread import StorageThread
 from tests.simulation.transcript import describe
 from tests.simulation.worker import Worker
-from tests.simulation.world import DEADLINE, Process
+from tests.simulation.world import DEADLINE, Process, Thread
 from unbroken import events
 from unbroken.comm import messages as m
+from unbroken.coordinator.balancer.planning import SHORT_WORK
 from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.coordinator import Coordinator
 from unbroken.coordinator.dispatcher import CHECK_SECONDS
@@ -33,8 +34,10 @@ from unbroken.coordinator.effects import (
 )
 from unbroken.coordinator.election import Candidacy
 from unbroken.coordinator.lease import Lease
-from unbroken.plan.layout import LayoutConfig
-from unbroken.plan.planner import Planner
+from unbroken.plan.budget import SLICE_WORK, Budget
+from unbroken.plan.candidate import WorkerSpec
+from unbroken.plan.layout import Layout, LayoutConfig
+from unbroken.plan.planner import Plan, Planner
 
 if TYPE_CHECKING:
     from tests.simulation.host import Host
@@ -46,14 +49,35 @@ _ECHO = 0.05 * DEADLINE
 _LINGER = 0.3
 """The seconds for which a coordinator stays after its host has stopped."""
 STOP_TIMEOUT = 60.0
+_CACHED_PLANS = 2000
+_SLICE_SECONDS = SLICE_WORK / 1e6
 
 
 @cache
 def _planner(shape: Shape, layout_config: LayoutConfig) -> Planner:
     """The real planner, with a cache that all runs share. Otherwise its searches would take most of their time."""
     planner = Planner(shape.profile(1), layout_config)
-    best = lru_cache(maxsize=2000)(planner._best)
-    planner._best = lambda workers, *terms: best(tuple(workers), *terms)
+    plan, short_plans = planner.plan, dict[object, Plan]()
+
+    def cached(
+        workers: Sequence[WorkerSpec],
+        previous: Layout | None = None,
+        keep_shape: bool = False,
+        fewest_spares: bool = False,
+        budget: Budget | None = None,
+    ) -> Plan:
+        """A long plan is made each time, or a run would take less time for it than when its seed runs alone."""
+        budget, terms = budget or Budget(), (tuple(workers), previous, keep_shape, fewest_spares)
+        if (key := (terms, budget.limit)) in short_plans:
+            return short_plans[key]
+        found = plan(*terms, budget)
+        if budget.spent <= SHORT_WORK:
+            if len(short_plans) == _CACHED_PLANS:
+                short_plans.clear()
+            short_plans[key] = found
+        return found
+
+    planner.plan = cached
     return planner
 
 
@@ -71,6 +95,7 @@ class Leader(Process):
         config = CoordinatorConfig(run.profile, *terms, 0.5, candidacy.vacancy, speeds, inherited=candidacy.inherited)
         self.machine = Coordinator(replace(config, has_open_paths=candidacy.has_open_paths))
         self.machine.balancer.planner = _planner(scenario.shape, scenario.layout_config)
+        self.machine.balancer.planning.is_sliced, self._is_planning = True, False
         self.lease = Lease(ElectionClient(run.etcd, self), candidacy.claim(generation, self.name), DEADLINE)
         self.eviction_check = EvictionCheck(self, candidacy.vacancy)
         self.storage_thread = StorageThread(self)
@@ -208,7 +233,19 @@ class Leader(Process):
         for effect in self.machine.effects():
             if self.alive:
                 self._carry_out(effect)
+        if self.machine.balancer.planning.pending and not self._is_planning:
+            self._is_planning = True
+            Thread(self, self._plan)
         return self._tell_hosts() if self.alive else None
+
+    def _plan(self) -> None:
+        def take_turn() -> bool:
+            self.world.sleep(_SLICE_SECONDS)
+            return True
+
+        self.world.note(self.name, "plan in slices")
+        self.machine.balancer.planning.work(take_turn)
+        self._is_planning = False
 
     def _advance_clock(self, now: float) -> None:
         self.machine.tick(now + self.skew, now)

@@ -33,9 +33,7 @@ def steps_within(script: Script, time_passing: Callable[[], None]) -> int:
     return len(script.events(events.Stepped)) - before
 
 
-@pytest.mark.parametrize(
-    "is_unequal", [False, pytest.param(True, marks=open_bug("planning-deposes-every-coordinator"))]
-)
+@pytest.mark.parametrize("is_unequal", [False, True])
 def test_a_plan_does_not_keep_the_coordinator_from_answering(is_unequal: bool, monkeypatch: pytest.MonkeyPatch) -> None:
     """No simulated time passes within a turn of the loop, so the time tells the turns apart."""
     shape = Shape(130, False, 16)

@@ -40,6 +40,7 @@ from unbroken.coordinator import inputs, lone_steps
 from unbroken.coordinator.admission import Admission
 from unbroken.coordinator.backfill import Backfill
 from unbroken.coordinator.balancer import Balancer
+from unbroken.coordinator.balancer.planning import StillPlanning
 from unbroken.coordinator.catch_up import CatchUpTracker, up_to_date
 from unbroken.coordinator.checkpointing import Checkpointing
 from unbroken.coordinator.config import CoordinatorConfig
@@ -633,7 +634,12 @@ class CommitProtocol:
             return self._pause(held)
         if (state := held or self.recovery.restore.state()) is None:
             return None
-        if not (plan := self.recovery.lay_out(workers, reports, state, avoided)):
+        try:
+            with self.recovery.attempt_at_a_layout():
+                plan = self.recovery.lay_out(workers, reports, state, avoided)
+        except StillPlanning:
+            return None
+        if not plan:
             return self._pause(held)
         layout, repair = plan
         if self.recovery.checks_all() and has_stage_on_one_machine(layout):

@@ -304,10 +304,12 @@ class Coordinator:
     def _plan_ahead(self) -> None:
         membership, step = self.membership, self.commit.state.step
         if membership.is_large_run and (membership.awaited or membership.eviction_is_near()):
-            return  # Planning for a large run takes so long that it would delay the eviction.
+            return  # Even a short plan would delay the eviction, which outdates that plan.
         interval = _PLAN_INTERVAL * self.config.deadline * (timeout_scale(membership.world_size) - 1)
-        self._plan_at = membership.now + interval
         self.admission.plan_ahead(self.round.members, step, self.command.seq.generation)
+        if self.balancer.planning.pending:
+            return
+        self._plan_at = membership.now + interval
         if self.balancer.should_restart_step(step, membership.now - self.commit.step_started_at):
             self.recovery.forbid_repair()
             self.commit.quiesce()

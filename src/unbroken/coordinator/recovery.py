@@ -5,7 +5,8 @@ layout, or by restoring a checkpoint (restore.py).
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Callable, Container, Iterable, Mapping, Sequence, Set
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence, Set
+from contextlib import contextmanager
 from functools import cache, cached_property, partial
 from itertools import chain, islice, product
 from typing import NamedTuple
@@ -18,6 +19,7 @@ from unbroken.comm import messages as m
 from unbroken.comm.parties import count_parties, majority, party_among
 from unbroken.coordinator import non_finite
 from unbroken.coordinator.balancer import Balancer
+from unbroken.coordinator.balancer.planning import StillPlanning
 from unbroken.coordinator.blame import Blame, attempts, by_scope, within
 from unbroken.coordinator.catch_up import up_to_date
 from unbroken.coordinator.config import CoordinatorConfig
@@ -150,6 +152,16 @@ class Recovery:
     def forbid_repair(self) -> None:
         """The interrupted step starts over in the next layout, and keeps none of its finished passes."""
         self._may_repair = False
+
+    @contextmanager
+    def attempt_at_a_layout(self) -> Iterator[None]:
+        """`lay_out` lifts a ban on repairs. If it then has to wait for a plan, the ban must hold for its next call."""
+        may_repair = self._may_repair
+        try:
+            yield
+        except StillPlanning:
+            self._may_repair = may_repair
+            raise
 
     def can_do_without(self, unresponsive: Set[str], current: Round, agreed_step: int) -> bool:
         """Whether the other members hold every layer state, and are enough for a pipeline."""

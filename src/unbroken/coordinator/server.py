@@ -7,7 +7,7 @@ import secrets
 import socket
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import partial
 from typing import TypeVar
@@ -215,6 +215,13 @@ class _Server:
             self._storage.record(replace(candidacy.started, from_save=False, down_since=last.time if last else 0.0))
 
     def run(self) -> None:
+        planning, turns = self._coordinator.balancer.planning, self._turns()
+        planning.is_sliced = True
+        for _ in turns:
+            planning.work(take_turn=partial(next, turns, False))
+
+    def _turns(self) -> Iterator[bool]:
+        """The loop, which yields True after each turn."""
         coordinator, poller, listener = self._coordinator, self._poller, self._listener
         deadline = coordinator.config.deadline
         for source in (listener.router, listener.monitor, self._inbox.bell, self._agent.fileno()):
@@ -227,7 +234,8 @@ class _Server:
         last, busy = time.monotonic(), _BusyTimer()
         status_due = last + (0 if self._candidacy.started else CHECK_SECONDS / 2)  # A successor knows nothing yet.
         while not self._resigned and not self._may_leave(last):
-            ready = dict(poller.poll(1 if listener.calling else tick_ms))
+            is_planning = coordinator.balancer.planning.pending is not None
+            ready = dict(poller.poll(0 if is_planning else 1 if listener.calling else tick_ms))
             if term := self._lease.rival_after_pause(time.monotonic() - last):
                 return self._resign(term)  # This process was frozen, so closed connections are not deaths.
             if time.monotonic() - last > CHECK_SECONDS and _ask(False, self._is_closed, deadline / 10):
@@ -256,10 +264,11 @@ class _Server:
             self._lease.rank, self._lease.predecessor = coordinator.rank, coordinator.side.predecessor
             self._lease.hosts, self._lease.routes = self._subscribers.size, self._dispatcher.relays.table
             if (
-                not has_message(listener.router)
+                not (is_planning or has_message(listener.router))
                 and (timeout_scale := timings.timeout_scale(coordinator.membership.world_size)) > 1
             ):
                 time.sleep((_MID_STEP_NAP_SECONDS if self._is_in_mid_step else _NAP_SECONDS) * timeout_scale)
+            yield True
         if not self._resigned:
             # If other hosts' workers remain, one of those hosts takes over. It must wait until this process has exited,
             # so the wait for the store is short then. Its workers know the steps that are not yet written.

@@ -49,7 +49,7 @@ _FIT_WORK, _LIMITS_WORK, _PREDICTION_WORK, _SITES_WORK, _HOLDING_WORK = 2, 10, 9
 
 
 class Objective:
-    """Scores candidate layouts for one set of workers, in seconds. Lower is better. Each answer is paid from `budget`."""
+    """Scores candidate layouts for one set of workers, in seconds. Lower is better. `budget` pays for it."""
 
     def __init__(
         self,

@@ -69,7 +69,7 @@ class Packing:
         counts, ample = range(1, self._max_stages + 1), 2 * int(self._from_start(0)[1:].max())
 
         def suffice(count: int, memory: int) -> bool:
-            """This is asked dozens of times, for advice. So among many workers it may miss a pipeline that just fits."""
+            """Asked dozens of times, and only for advice. So among many workers it may miss a tight fit."""
             pool = sorted([*memories, *[memory] * count])[-self._max_stages :]
             is_small = len(pool) <= _SEARCHED_COMPLETELY
             return (self.find(pool) if is_small else self._search(pool, self._min_stages, _NARROW)) is not None

@@ -25,7 +25,7 @@ from unbroken.plan.placement import Placement, ranks_in
 from unbroken.plan.schedule import TRAITS
 from unbroken.plan.sites import Crossing, Pair, SiteLinks, crossings
 from unbroken.plan.spreading import domains_of, spread
-from unbroken.plan.unequal import IN_FLIGHT_SHARES, Guess, Reuse, UnequalGuesses, teams_by_memory
+from unbroken.plan.unequal import IN_FLIGHT_SHARES, Guess, UnequalGuesses, teams_by_memory
 from unbroken.preflight.profile import JobProfile
 
 VERY_SLOW = 0.3
