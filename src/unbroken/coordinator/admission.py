@@ -53,7 +53,7 @@ class Admission:
         """If anything has changed, has the balancer plan for all available workers, and starts the newcomers in it."""
         live, catch_up = self._membership.live, self._catch_up
         workers = members | (self._outsiders(members) - self._membership.leaving)
-        if self._balancer.planning.pending or self._balancer.has_planned_for(workers):
+        if self._balancer.is_planning_for(workers) or self._balancer.has_planned_for(workers):
             return
         catch_up.forget_all_but(live.keys() - members)
         held = {worker: frozenset(live[worker].state_hashes.digests) for worker in members}

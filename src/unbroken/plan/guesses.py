@@ -57,19 +57,21 @@ class Guesses:
     def all(
         self, workers: Sequence[WorkerSpec], objective: Objective, ranks: Mapping[str, int]
     ) -> Iterator[CandidateLayout]:
+        """The likelier come first, since a search may run out of budget."""
         sites = self._links.in_order(_speeds_mixed(workers))
         place = partial(self._placement.place, sites, objective, ranks)
         yield from starmap(place, self._two_way_guesses(workers))
-        if len(sites) == 1:
-            yield from self._guesses(workers, objective, place)
-            yield from self._tapered_guesses(workers, objective, ranks)
-            return
-        yield from starmap(place, self._within_sites(workers, sites))
-        seatings = [seats_in_turn, seats_side_by_side]
-        if len(workers) > MANY_WORKERS:  # Each guess takes long, so only the kind that sends less is tried.
+        seatings = [seats_in_turn, seats_side_by_side] if len(sites) > 1 else [seats_in_turn]
+        if len(sites) > 1 and len(workers) > MANY_WORKERS:  # Only the kind that sends less is worth the time.
             seatings = [seats_side_by_side if self._sums_are_smaller(sites) else seats_in_turn]
-        for seating in seatings:
-            yield from self._guesses(workers, objective, partial(place, seating=seating))
+        # Every depth comes before any guess with more chunks, which costs more to score, and wins less often.
+        for among in (slice(1), slice(1, None)) if 1 in self._traits.chunks_per_stage else (slice(None),):
+            if len(sites) > 1:
+                yield from starmap(place, self._within_sites(workers, sites, among))
+            for seating in seatings:
+                yield from self._guesses(workers, objective, partial(place, seating=seating), among)
+            if len(sites) == 1 and among.start is None:
+                yield from self._tapered_guesses(workers, objective, ranks)
 
     def _sums_are_smaller(self, sites: Sequence[Sequence[WorkerSpec]]) -> bool:
         """Whether fewer bytes cross between two sites if each has whole pipelines than if each has stages."""
@@ -91,14 +93,18 @@ class Guesses:
         limits = [self._traits.in_flight_limit(self._micro_batches, limit) for limit in limits]
         return self._cut_search(memory).balanced(limits, workers, self._micro_batches)
 
-    def _guesses(self, workers: Sequence[WorkerSpec], objective: Objective, place: _Place) -> Iterator[CandidateLayout]:
-        """Candidates with equal and with balanced group sizes, for a few numbers of stages from the least that fits."""
+    def _guesses(
+        self, workers: Sequence[WorkerSpec], objective: Objective, place: _Place, among: slice
+    ) -> Iterator[CandidateLayout]:
+        """Candidates with equal and with balanced group sizes, for a few numbers of stages from the least that fits.
+
+        `among` selects from the numbers of chunks that the schedule allows.
+        """
         count, memory, seconds = len(workers), min(worker.memory for worker in workers), self._layer_seconds
         layers = len(seconds)
         for stages in self.depths(workers):
-            objective.budget.spend(
-                _CUTTING_WORK * stages
-            )  # Also if the cuts are cached, or a plan would depend on that.
+            if among.start is None:  # Also if the cuts are cached, or a plan would depend on that.
+                objective.budget.spend(_CUTTING_WORK * stages)
             cuts = self._cuts(stages, count, memory, stages) or self._cuts(stages, count, memory, 1)
             if cuts is None:
                 continue
@@ -107,13 +113,13 @@ class Guesses:
             shapes = [(equal, equal), (balanced, balanced)]
             if count > layers:  # One extra worker is then too little for an extra layer, so try equal shares too.
                 shapes.append(((1,) * stages, equal))
-            chunk_counts = self._chunk_counts(stages, count)
+            chunk_counts = self._chunk_counts(stages, count)[among]
             options = ((proportional_cuts(seconds, shares, n), sizes) for n in chunk_counts for shares, sizes in shapes)
             proportional = []
             for option in self._with_fitted_sizes(options, workers):
                 proportional.append(place(*option))
                 yield proportional[-1]
-            if 1 in chunk_counts or not any(map(objective.fits, proportional)):
+            if among.start is None and (1 in chunk_counts or not any(map(objective.fits, proportional))):
                 yield (candidate := place(cuts, balanced))
                 if not objective.fits(candidate):  # The cuts may fit only in lockstep.
                     yield place(cuts, equal)
@@ -122,14 +128,16 @@ class Guesses:
         counts = [n for n in self._traits.chunks_per_stage if n == 1 or 1 < stages <= len(self._layer_seconds) // n]
         return counts[:2] if workers > MANY_WORKERS else counts
 
-    def _within_sites(self, workers: Sequence[WorkerSpec], sites: Sequence[Sequence[WorkerSpec]]) -> Iterator[_Shape]:
+    def _within_sites(
+        self, workers: Sequence[WorkerSpec], sites: Sequence[Sequence[WorkerSpec]], among: slice
+    ) -> Iterator[_Shape]:
         """Pipelines that run through the sites in turn, with each group in one site."""
         speeds = [sum(worker.speed for worker in site) / len(site) for site in sites for _ in site]
         deep_enough = range(len(sites), min(len(sites) + 2, self._max_stages + 1))
         for stages in sorted({*self.depths(workers), *deep_enough}):
             if sizes := sizes_within_sites(sites, stages):
                 shares = [sum(speeds[start:stop]) for start, stop in pairwise(accumulate(sizes, initial=0))]
-                for chunks in self._chunk_counts(stages, len(workers)):
+                for chunks in self._chunk_counts(stages, len(workers))[among]:
                     yield proportional_cuts(self._layer_seconds, shares, chunks), sizes
 
     def depths(self, workers: Sequence[WorkerSpec]) -> range:

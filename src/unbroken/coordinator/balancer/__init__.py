@@ -26,7 +26,7 @@ from unbroken.coordinator.balancer.first_speeds import FirstSpeeds, machine
 from unbroken.coordinator.balancer.layer_drift import LayerDrift
 from unbroken.coordinator.balancer.layout_trial import LayoutTrial
 from unbroken.coordinator.balancer.losses import Losses
-from unbroken.coordinator.balancer.planning import SHORT_WORK, Planning, Request
+from unbroken.coordinator.balancer.planning import SHORT_WORK, THOROUGH_WORK, Planning, Request
 from unbroken.coordinator.balancer.site_links import SiteLinkMeter
 from unbroken.coordinator.balancer.speeds import JUMP, SAMPLE_SECONDS, Speeds
 from unbroken.coordinator.balancer.unsteady import UnsteadyWorkers
@@ -75,6 +75,8 @@ class Balancer:
         self.profile, self.planner = config.profile, Planner(config.profile, config.layout_config)
         self.planning = Planning()
         self._search: _Search | None = None
+        self._owes_thorough_search = False
+        """Set by a measurement that should last. It makes up for what the budget has cut from earlier plans."""
         self._shallow_planner = cache(self._planner_for)
         self.first_speeds = FirstSpeeds(config.speeds, membership)
         self.speeds = Speeds(config.profile, config.deadline, self.first_speeds.of)
@@ -255,6 +257,7 @@ class Balancer:
         self._drop_search()
         self.planner = self._planner_for(self._config.layout_config.max_stages)
         self._shallow_planner.cache_clear()
+        self._owes_thorough_search = True
         self._plan_is_stale, self._searched_at, self._challenger = True, (), None
         self._foreseeable_seconds = _LAYER_TIMES_LAST_SECONDS
 
@@ -323,6 +326,12 @@ class Balancer:
             self._foreseeable_seconds = max(self._foreseeable_seconds, search.foreseeable_seconds)
             self._searched_at = self._searched_at if search.request.keep_shape else ()
 
+    def is_planning_for(self, workers: Set[str]) -> bool:
+        """Whether a plan is under way, and is worth waiting for. A thorough search must keep no newcomer waiting."""
+        if (search := self._search) and search.request.work == THOROUGH_WORK and workers != search.available:
+            self._drop_search()
+        return self.planning.pending is not None
+
     def has_planned_for(self, workers: Set[str]) -> bool:
         return workers == self.planned_for and not (self._plan_is_stale or self._search)
 
@@ -354,8 +363,11 @@ class Balancer:
                 self._searched_at = self._capacities(self.layout, available)
             workers = tuple(self.planner.usable(candidates))
             request = Request(self.planner, workers, self.layout, not is_full, fewest_spares=keep_shape)
+            if is_full and self._owes_thorough_search and available <= self.planned_for and not has_learners:
+                request = request._replace(work=THOROUGH_WORK)
             self._search = _Search(request, available, terms, foreseeable)
         plan, foreseeable = self.planning.plan(self._search.request), self._search.foreseeable_seconds
+        self._owes_thorough_search &= self._search.request.work < THOROUGH_WORK
         self._search, self.planned_for, self._promise = None, available, 0.0
         if len(set(map(m.machine_of, plan.layout.workers))) == 1 and checks_all(self._membership.live):
             self.proposal = self.layout if has_learners else None  # The second machine stays, however slow it is.

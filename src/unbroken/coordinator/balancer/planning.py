@@ -10,13 +10,15 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import NamedTuple
 
-from unbroken.plan.budget import Budget
+from unbroken.plan.budget import FULL_WORK, Budget
 from unbroken.plan.candidate import WorkerSpec
 from unbroken.plan.layout import Layout
 from unbroken.plan.planner import Plan, Planner
 
 SHORT_WORK = 150_000
 """So much of a `Budget` may be spent within one turn of the loop, which is about a tenth of a second."""
+THOROUGH_WORK = 10 * FULL_WORK
+"""The budget of a search that nobody waits for."""
 _KEPT_PLANS = 16
 """One layout can take several plans, if results are in dispute. Each attempt at it asks for all of them again."""
 
@@ -26,13 +28,14 @@ class StillPlanning(Exception):
 
 
 class Request(NamedTuple):
-    """The arguments of `Planner.plan`."""
+    """The arguments of `Planner.plan`. `work` is its budget."""
 
     planner: Planner
     workers: tuple[WorkerSpec, ...]
     previous: Layout | None = None
     keep_shape: bool = False
     fewest_spares: bool = False
+    work: float = FULL_WORK
 
     def solve(self, budget: Budget) -> Plan:
         return self.planner.plan(self.workers, self.previous, self.keep_shape, self.fewest_spares, budget)
@@ -65,7 +68,7 @@ class Planning:
                 self.pending = request
                 raise StillPlanning
 
-        budget = Budget(after_slice=give_up_if_long)
+        budget = Budget(request.work, give_up_if_long)
         return request.solve(budget)
 
     def _adapt_the_unused(self, request: Request) -> Plan | None:
@@ -91,7 +94,7 @@ class Planning:
                 raise _Cancelled
 
         with suppress(_Cancelled):
-            self._unused = request, request.solve(Budget(after_slice=between_slices))
+            self._unused = request, request.solve(Budget(request.work, between_slices))
             self._finished.append(self._unused)
             self.pending = None
 
