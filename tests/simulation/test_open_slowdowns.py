@@ -1,4 +1,4 @@
-"""Open bugs by which a run makes far fewer steps than it could. They are judged by simulated time or counted work."""
+"""Bugs, open or fixed, by which a run makes far too few steps. They are judged by simulated time or counted work."""
 
 from collections import Counter
 from collections.abc import Callable
@@ -11,6 +11,7 @@ from tests.simulation.scenario import HostKind
 from tests.simulation.script import JITTERS, Script, scenario
 from tests.simulation.transport import Transport
 from tests.simulation.worker import Worker
+from tests.simulation.world import DEADLINE
 from tests.support.open_bugs import expect, open_bug
 from unbroken import events
 from unbroken.comm import messages as m
@@ -25,6 +26,7 @@ _MOST_PREDICTIONS = 1000
 _ROOM_IN_LAYERS = (7, 5, 7, 11, 9, 12, 8, 8, 8, 5, 12, 8, 6, 11, 9, 11)
 _THIN_LINK_SECONDS = 0.25
 """For each message."""
+_MESSAGE_BYTES = 1 << 10
 
 
 def steps_within(script: Script, time_passing: Callable[[], None]) -> int:
@@ -57,6 +59,18 @@ def test_a_plan_does_not_keep_the_coordinator_from_answering(is_unequal: bool, m
 def thin_the_link(script: Script, host: str, monkeypatch: pytest.MonkeyPatch) -> None:
     """Workers' messages to and from the host queue up. Heartbeats are small, and are not held up."""
     world, deliver, free_at = script.world, Transport._deliver, 0.0
+    idle_at: dict[tuple[str, str], float] = {}
+
+    def count(sender: Transport, receiver: Worker) -> None:
+        """As the sender's kernel would."""
+        busy = free_at - max(idle_at.get((sender.me, receiver.name), 0.0), world.now)
+        before, idle_at[sender.me, receiver.name] = sender.flows.get(receiver.name, m.Flow(0, 0.0)), free_at
+        sender.flows[receiver.name] = m.Flow(before.sent + _MESSAGE_BYTES, before.seconds + busy)
+
+    def time_filler(sender: Transport, receiver: Worker, size: int) -> m.Flow:
+        if host in (sender._worker.host, receiver.host):
+            return m.Flow(int(_MESSAGE_BYTES * DEADLINE / _THIN_LINK_SECONDS), DEADLINE)
+        return m.Flow(size, 0.0)
 
     def arrive(sender: Transport, generation: int, receiver: Worker, key: Key, message: Message) -> None:
         if sender.generation == generation:
@@ -66,14 +80,15 @@ def thin_the_link(script: Script, host: str, monkeypatch: pytest.MonkeyPatch) ->
         nonlocal free_at
         if host in (sender._worker.host, receiver.host):
             free_at = max(free_at, world.now) + _THIN_LINK_SECONDS
+            count(sender, receiver)
             world.after(free_at - world.now, sender._worker, arrive, sender, sender.generation, receiver, key, message)
         else:
             deliver(sender, receiver, key, message)
 
     monkeypatch.setattr(Transport, "_deliver", queue)
+    monkeypatch.setattr(Transport, "time_filler", time_filler)
 
 
-@open_bug("thin-link-holds-the-run-to-its-speed")
 def test_a_host_with_a_thin_link_costs_little_more_than_one_that_is_gone(monkeypatch: pytest.MonkeyPatch) -> None:
     def steps_after(fault: Callable[[Script], None]) -> int:
         script = Script(scenario((1,) * 6, Shape(4, False, 24), LayoutConfig(2, 2), steps=2000), JITTERS[0])

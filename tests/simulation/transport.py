@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import TYPE_CHECKING, TypeVar
 
 from tests.simulation.world import DEADLINE
-from unbroken.comm.messages import Path
+from unbroken.comm.messages import Flow, Path, SpeedTest, SpeedTestResult
 from unbroken.comm.transport import Abandoned, Key, Message
 from unbroken.numerics.tensors import Tensors
 
@@ -36,6 +36,8 @@ class Transport:
         self._held_up: list[tuple[Worker, Key, Message]] = []
         self._ahead: dict[Key, Message] = {}
         """Messages of the next generation."""
+        self.flows: dict[str, Flow] = {}
+        """For the next vote. Only a test that thins a link adds any."""
 
     # The interface of the real transport, for the training thread.
 
@@ -64,6 +66,10 @@ class Transport:
         """Messages take no time even between sites. But each seed claims a rate, which the planner then prices."""
         rate = (10**3, 10**6, 10**9)[self._worker.run.world.seed % 3]
         return dict.fromkeys(sites.values(), Path(rate, rate, 0.04, was_full=True))
+
+    def held_flows(self) -> dict[str, Flow]:
+        flows, self.flows = self.flows, {}
+        return flows
 
     def introduce(self, peer: str, address: str) -> None:
         self._addresses = {**self._addresses, peer: address}
@@ -117,6 +123,14 @@ class Transport:
         judged = self.peers if now - self._connected_at >= _UNHEARD / 2 else []
         self.unreachable = tuple([peer.name for peer in judged if now - heard[peer.name] >= _UNHEARD])
         self.reached = tuple([p.name for p in self.probed if now - heard.get(p.name, -DEADLINE) < _UNHEARD / 2])
+
+    def test_speed(self, test: SpeedTest) -> None:
+        flows = {peer: self.time_filler(self._workers[peer], size) for peer, (_, size) in test.peers.items()}
+        seconds, result = max(flow.seconds for flow in flows.values()), SpeedTestResult(test.seq, flows)
+        self._worker.world.after(seconds, self._worker, setattr, self._worker.protocol, "speed_test", result)
+
+    def time_filler(self, receiver: "Worker", size: int) -> Flow:
+        return Flow(size, 0.0)
 
     def silences(self) -> dict[str, float]:
         now, heard = self._worker.clock.now, self._heard

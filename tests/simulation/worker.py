@@ -123,6 +123,8 @@ class Worker(Process):
             self._emergency.ask(self.protocol, message)
         elif isinstance(message, m.Feed):
             self._start(self.protocol.feed(message))
+        elif isinstance(message, m.SpeedTest):
+            self.transport.test_speed(message)
         elif isinstance(message, m.TryStore):
             self.trainer.writer.try_store(message.seq)
         elif isinstance(message, m.Permit):

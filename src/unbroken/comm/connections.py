@@ -20,8 +20,8 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from unbroken.comm.links import IncomingLink, OutgoingLink, Record
-from unbroken.comm.messages import Path
-from unbroken.comm.paths import path_of
+from unbroken.comm.messages import Flow, Path
+from unbroken.comm.paths import flow_of, path_of
 from unbroken.comm.shared_buffers import Sender
 from unbroken.comm.sockets import Network
 from unbroken.comm.strangers import Strangers
@@ -120,8 +120,15 @@ class PeerConnections:
 
     def path(self, name: str) -> Path | None:
         """None unless a connection to the peer is open, and leads to another host."""
+        return path_of(line) if (line := self._remote_line(name)) else None
+
+    def flow(self, name: str) -> Flow | None:
+        """Likewise."""
+        return flow_of(line) if (line := self._remote_line(name)) else None
+
+    def _remote_line(self, name: str) -> socket.socket | None:
         link = self._peers[name].link if self.is_remote(name) else None
-        return path_of(link.line) if link and link.is_open else None
+        return link.line if link and link.is_open else None
 
     def dial(self, name: str, address: str) -> None:
         """Connects to the peer. Does nothing if there is a connection already."""

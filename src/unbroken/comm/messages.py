@@ -128,12 +128,23 @@ class LayoutChange(msgspec.Struct, frozen=True):
     """The fraction of a step that the change was predicted to save."""
 
 
+class ThinLink(msgspec.Struct, frozen=True, array_like=True):
+    """A host's link that is far thinner than the others': see coordinator/balancer/thin_links.py."""
+
+    name: str
+    rate: float
+    """Bytes a second, in its slower direction."""
+    speed: float
+    """The share of its usual speed to which it held the run."""
+
+
 class MeasuredCosts(msgspec.Struct, frozen=True, array_like=True):
     """What the steps have shown about the job and the network: see coordinator/balancer/calibration.py."""
 
     layer_seconds: tuple[float, ...]
     link: float
     """Bytes a second."""
+    thin_links: tuple[ThinLink, ...] = ()
 
 
 class Decision(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -489,6 +500,27 @@ class Probe(_Message, frozen=True):
     peers: dict[str, str]
 
 
+class SpeedTest(_Message, frozen=True):
+    """Send filler to these peers, and report how long that took. Each has an address, and a size in bytes."""
+
+    seq: SequenceNumber
+    """Counts the coordinator's rounds of tests."""
+    peers: dict[str, tuple[str, int]]
+
+
+class Flow(msgspec.Struct, frozen=True, array_like=True):
+    """The bytes that have arrived over a connection, and for how long the network has had some under way."""
+
+    sent: int
+    seconds: float
+
+
+class SpeedTestResult(msgspec.Struct, frozen=True, array_like=True):
+    seq: SequenceNumber
+    flows: dict[str, Flow]
+    """By peer."""
+
+
 ShardId = tuple[str, int]
 """The name of a group of layer states, and the index of a shard among that group's."""
 
@@ -748,6 +780,8 @@ class Vote(_Message, frozen=True, omit_defaults=True):
     """For the decision's tally."""
     paths: dict[str, Path] = {}
     """By the name of another site, the connection to it that has carried the most."""
+    held_flows: dict[str, Flow] = {}
+    """By peer, what it has sent since its last such reading, if the network took much of that time for it."""
     changed_constants: tuple[str, ...] = ()
     """The layers in which one bit of an unsaved tensor has changed, by a flip or by the job's own write."""
     passes: tuple[PassHashes, ...] = ()
@@ -868,6 +902,8 @@ class Report(_Message, frozen=True, omit_defaults=True):
     """The highest unrecorded step that it does not know, although it knows a later one."""
     piece: RecentHistory | None = None
     """The answer to `Backfill.wanted`, until the next command."""
+    speed_test: SpeedTestResult | None = None
+    """Its last."""
 
 
 class Heartbeat(_Message, frozen=True, omit_defaults=True):
@@ -1157,6 +1193,7 @@ class Proof(_Message, frozen=True):
 
 ToCoordinator = Report | Heartbeat | Disconnect | HostHeartbeat | ShortHostHeartbeat | StoreReply | ProofRequest
 _AboutTheStore = Permit | CopyShards | Written | EmergencySave | TryStore | StoreRequest | Backfill
-ToWorker = Quiesce | Assign | Work | Learn | Feed | Agreed | Probe | _AboutTheStore | Ping | Resend | Shutdown
+_AboutTheNetwork = Probe | SpeedTest | Ping | Resend
+ToWorker = Quiesce | Assign | Work | Learn | Feed | Agreed | _AboutTheNetwork | _AboutTheStore | Shutdown
 ToRelay = ToCoordinator | Inquiry
 ToHost = EventBatch | Ping | Refusal | Resend | RollCall | RelayState

@@ -29,8 +29,9 @@ import torch
 from unbroken.comm import frames
 from unbroken.comm.connections import PeerConnections
 from unbroken.comm.gpu_messages import RECEIPT, GpuMessages
+from unbroken.comm.link_meter import LinkMeter
 from unbroken.comm.links import Record
-from unbroken.comm.messages import Path
+from unbroken.comm.messages import Flow, Path, SpeedTest, SpeedTestResult
 from unbroken.comm.shared_buffers import Receiver
 from unbroken.comm.sockets import Codec, Network, encode
 from unbroken.comm.system import REAL_SYSTEM
@@ -120,6 +121,7 @@ class Transport:
         self._connections = PeerConnections(network, me, deadline)
         self.address = self._connections.address
         self._connections.introduction = encode((me, self.address))
+        self._meter = LinkMeter(self._connections, deadline)
         self._shared: Receiver | None = None
         with suppress(OSError):  # The path may be too long.
             self._shared = Receiver(network.folder, me) if network.folder else None
@@ -235,6 +237,11 @@ class Transport:
         with self._lock:
             found = [(site, path) for peer, site in sites.items() if (path := self._connections.path(peer))]
         return dict(sorted(found, key=lambda pair: pair[1].sent))
+
+    def held_flows(self) -> dict[str, Flow]:
+        """For `Vote.held_flows`."""
+        with self._lock:
+            return self._meter.held_flows(self._watched, time.monotonic())
 
     @property
     def heartbeat_overdue_at(self) -> float:
@@ -355,6 +362,17 @@ class Transport:
                 self._hear(*introduction)
             self._collect()
             self._connections.tend()
+            self._meter.tend(now)
+
+    def test_speed(self, test: SpeedTest) -> None:
+        """The filler goes with pings of no generation, whose frames the receivers drop."""
+        headers = {peer: encode(_Ping(self.me, peer, -1, 0, answer_to="")) for peer in test.peers}
+        with self._lock:
+            self._meter.start(test, headers, self._now)
+
+    @property
+    def speed_test(self) -> SpeedTestResult | None:
+        return self._meter.result
 
     def probe(self, peers: Mapping[str, str]) -> None:
         """Has these peers pinged too. `reached` says which of them respond."""

@@ -84,6 +84,8 @@ class CatchUpTracker:
 
     def __init__(self, profile: JobProfile) -> None:
         self.learners: dict[str, _Learner] = {}
+        self.last_resorts: Set[str] = set()
+        """Workers with a thin link. They send only the layer states that no other worker has."""
         self._profile, self._costs = profile, Costs(profile)
         self._log: dict[int, _LogEntry] = {}
         self._interruptions: Counter[str] = Counter()
@@ -169,7 +171,7 @@ class CatchUpTracker:
         for name, dp_group in (*self._needs(layout), *self._needs_of_witnesses(layout)):
             having = set(holders.get(name, ()))
             for receiver in (worker for worker in dp_group if having and worker not in having):
-                sender = min(holders[name], key=sent.__getitem__)
+                sender = min(holders[name], key=lambda w: (w in self.last_resorts, sent[w]))
                 sent[sender] += 1
                 yield m.Transfer(name, sender, receiver)
 
@@ -308,7 +310,8 @@ class CatchUpTracker:
         busy = Counter(sender for other in self.learners.values() for sender in set(other.senders.values()))
         senders, snapshot_bytes, update_bytes = {}, Counter[str](), Counter[str]()
         for name, users, cost in needed:
-            sender = senders[name] = min(layout.holders(users), key=lambda w: (snapshot_bytes[w], busy[w]))
+            holders = layout.holders(users)
+            sender = senders[name] = min(holders, key=lambda w: (w in self.last_resorts, snapshot_bytes[w], busy[w]))
             snapshot_bytes[sender] += cost.state
             update_bytes[sender] += 1 + cost.gradient
         free = {w: self._free_bytes(peers[w], layout) // (1 + busy[w]) - size for w, size in snapshot_bytes.items()}

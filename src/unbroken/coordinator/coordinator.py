@@ -220,6 +220,7 @@ class Coordinator:
             self.recovery.restore.poll(now, _PAUSED_POLL_INTERVAL * deadline)
         self._find_writers()
         self._leave_out_the_stalling()
+        self._test_links()
         if seq := self.checkpointing.try_if_due():
             self.out.send({worker for _ in range(_TRIERS) if (worker := self._next_on_another_host())}, m.TryStore(seq))
         self.commit.advance()
@@ -257,6 +258,19 @@ class Coordinator:
         self.out.warn("stalls", f"Worker {min(stalling)} keeps stalling. {remedy}. Check its host's load and network.")
         if left_out & self.round.members and isinstance(self.command, m.Work) and self.command.compute:
             self.commit.quiesce()
+
+    def _test_links(self) -> None:
+        links, known = self.balancer.thin_links, set(self.balancer.thin_links.thin)
+        has_news, thin = self.balancer.judge_links(), links.workers()
+        self.catch_up.last_resorts = thin.keys()
+        if has_news:
+            for link, worker in {link: w for w, link in thin.items() if link.name not in known}.items():
+                self.out.emit(
+                    events.Warned(self.out.wall, _describe_thin_link(self.membership.live[worker].peer, link))
+                )
+        if isinstance(self.command, m.Work) and self.command.compute:
+            for worker, test in links.start_tests().items():
+                self.out.send([worker], test)
 
     def _detect_failures(self, unread: float) -> None:
         membership = self.membership
@@ -665,6 +679,13 @@ class Coordinator:
         workers = self.lenders()
         self._turns += 1
         return workers[self._turns % len(workers)] if workers else None
+
+
+def _describe_thin_link(peer: m.Peer, link: m.ThinLink) -> str:
+    return (
+        f"The link of host {peer.host} carries only about {8e-6 * link.rate:,.1f} Mbit/s, far less than the others'. "
+        "If the run is faster without that host, it gets no work until its link is well again. Check its network."
+    )
 
 
 def _describe_slow_call(worker: str, slow: m.SlowCall) -> str:

@@ -29,7 +29,7 @@ def describe(coordinator: Coordinator, time: float, routes: RouteTable, etcd: st
         else None,
         saved=log.saved,
         layout=layout,
-        slow=coordinator.balancer.speeds.slow(),
+        slow=coordinator.balancer.slow(),
         missing=dict(membership.evictions.missing),
         host=coordinator.config.process.host,
         coordinator=routes.coordinator,

@@ -5,6 +5,8 @@ When workers come, go or change speed, the coordinator turns the job's profile a
                       (local_search.py), with each group on two machines and in two racks (spreading.py)
        packing.py     says whether workers of unequal memory can form a pipeline; unequal.py and chain.py propose
                       layouts for them
+       thin_links.py  prices a host's link that is far thinner than the others'
+       budget.py      bounds the work of the search, and divides it into slices
        sites.py       prices the links between sites, and seats each site's workers
     2. cost_model.py  predicts a candidate's step time, from the per-layer time and memory in costs.py
     3. objective.py   adds penalties for risk and for moving state; the lowest total wins

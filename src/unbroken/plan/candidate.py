@@ -17,6 +17,14 @@ Slices = tuple[tuple[str, range], ...]
 _quotas = lru_cache(maxsize=256)(balance_quotas)
 
 
+class ThinLink(NamedTuple):
+    """A host's link that is far thinner than the others'."""
+
+    name: str
+    rate: float
+    """Bytes a second."""
+
+
 class WorkerSpec(NamedTuple):
     """What the planner knows about a worker."""
 
@@ -36,6 +44,7 @@ class WorkerSpec(NamedTuple):
     """Equal for workers whose messages cross no slow link."""
     is_unreliable: bool = False
     """Whether its machine keeps dropping out of the run."""
+    thin_link: ThinLink | None = None
 
 
 def racks_to_spread_over(places: Mapping[str, tuple[str, str | None]]) -> dict[str, str | None]:
@@ -70,6 +79,7 @@ class CandidateGroup:
         self.total_speed, self.slowest_speed = sum(speeds), min(speeds)
         self.mean_speed = self.total_speed / self.size
         self.memory = min(worker.memory for worker in workers)
+        self.has_thin_links = any(map(attrgetter("thin_link"), workers))
         self.quotas = _quotas(micro_batches, speeds, bidirectional)
         self.largest_quota = max(self.quotas)
         self.makespan = max(quota / speed for quota, speed in zip(self.quotas, speeds, strict=True))

@@ -11,7 +11,7 @@ from functools import lru_cache
 from itertools import accumulate, pairwise
 from statistics import fmean
 
-from unbroken.plan import butterfly
+from unbroken.plan import butterfly, thin_links
 from unbroken.plan.candidate import CandidateGroup, CandidateLayout
 from unbroken.plan.costs import ChunkCost, Costs, held_bytes, is_lockstep
 from unbroken.plan.layout import Chunk, Layout, LayoutConfig, can_run_both_ways
@@ -103,6 +103,8 @@ class CostModel:
         loads, chunk_seconds = self.loads(candidate)
         predict = self._seconds_on_one_machine if self._local else self._seconds_between_hosts
         seconds = slowdown * max(predict(candidate, loads, chunk_seconds), sum(chunk_seconds))
+        if any(dp_group.has_thin_links for dp_group in candidate.dp_groups):
+            seconds = thin_links.step_seconds(seconds, candidate, self._costs)
         if candidate.spans_sites:
             return self._sites.step_seconds(seconds, candidate, self._costs, self.is_bidirectional(candidate))
         return seconds

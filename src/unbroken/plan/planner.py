@@ -25,6 +25,7 @@ from unbroken.plan.placement import Placement, ranks_in
 from unbroken.plan.schedule import TRAITS
 from unbroken.plan.sites import Crossing, Pair, SiteLinks, crossings
 from unbroken.plan.spreading import domains_of, spread
+from unbroken.plan.thin_links import teams_without_thin_links
 from unbroken.plan.unequal import IN_FLIGHT_SHARES, Guess, UnequalGuesses, teams_by_memory
 from unbroken.preflight.profile import JobProfile
 
@@ -169,6 +170,22 @@ class Planner:
             for w in workers
         ]
         budget.spend(_PREPARING_WORK * len(workers))
+        teams = [workers, *filter(self.usable, teams_without_thin_links(workers))]
+        plans = []
+        for tried, team in enumerate(teams):
+            with budget.share(1 / (len(teams) - tried)):
+                plans.append(self._plan_for_team(team, previous, keep_shape, fewest_spares, budget))
+        return self._fastest_safe(plans, workers)
+
+    def _plan_for_team(
+        self,
+        workers: Sequence[WorkerSpec],
+        previous: Layout | None,
+        keep_shape: bool,
+        fewest_spares: bool,
+        budget: Budget,
+    ) -> Plan:
+        """It may still leave out those that are slow, small or far away."""
         with budget.share(_FOR_ALL_WORKERS):
             best = self._best(workers, previous, keep_shape, fewest_spares, budget)
         with budget.share(_FOR_THE_FASTER_HALF):
@@ -183,9 +200,13 @@ class Planner:
         for tried, team in enumerate(budget.take(teams, suffices=bool)):
             if self.usable(team):
                 with budget.share(1 / (len(teams) - tried)):
-                    without = self._best(team, previous, keep_shape, fewest_spares, budget)
-                plans += [] if self._loses_a_rack(best, without, workers) else [without]
-        return min(plans, key=lambda plan: plan.seconds * (1 + SINGLE_REPLICA_PENALTY * (_replicas(plan) == 1)))
+                    plans.append(self._best(team, previous, keep_shape, fewest_spares, budget))
+        return self._fastest_safe(plans, workers)
+
+    def _fastest_safe(self, plans: Sequence[Plan], workers: Sequence[WorkerSpec]) -> Plan:
+        """The first of the `plans` is for all the `workers`, and the others leave some out."""
+        safe = [plans[0], *(plan for plan in plans[1:] if not self._loses_a_rack(plans[0], plan, workers))]
+        return min(safe, key=lambda plan: plan.seconds * (1 + SINGLE_REPLICA_PENALTY * (_replicas(plan) == 1)))
 
     def _without_a_site(self, best: Plan, workers: Sequence[WorkerSpec]) -> list[list[WorkerSpec]]:
         """Teams that could be faster, since a site's link may cost more than its workers add. It is tried first."""

@@ -288,6 +288,7 @@ class _NetworkThread:
         has_news = self._handle_local_events(ready) | self._handle_commands(now)
         health = unreachable, transport.reached(), self._hung_call(now), transport.lost_from
         self._collect_problems()
+        self._protocol.speed_test = transport.speed_test
         self._emergency.tend(self._protocol, now - coordinator.last_heard)
         self._watchdog.obstacle = self._emergency.obstacle
         if self._emergency.may_exit(self._protocol, now - coordinator.last_heard):
@@ -328,6 +329,8 @@ class _NetworkThread:
                     self._exit()
                 case m.Probe():
                     self._transport.probe(message.peers)
+                case m.SpeedTest():
+                    self._transport.test_speed(message)
                 case m.Agreed():
                     self._protocol.agreed(message)
                 case m.Backfill():

@@ -3,7 +3,7 @@
 - The layers' profiled times: all after the first steps (calibration.py), and any that proves wrong (layer_drift.py).
 - Each worker's quota of micro-batches, after any step, by its estimated speed (speeds.py) and by how often it
   stalls (unsteady.py). This needs no quiesce.
-- The price of the links between sites (site_links.py).
+- The price of the links between sites (site_links.py), and of any host's link that is thin (thin_links.py).
 - The layout, once a better one would have paid for the change (challenger.py). The search is in plan/planner.py,
   and runs in slices (planning.py). The new layout stays unless it measures slower (layout_trial.py).
 """
@@ -29,12 +29,13 @@ from unbroken.coordinator.balancer.losses import Losses
 from unbroken.coordinator.balancer.planning import SHORT_WORK, THOROUGH_WORK, Planning, Request
 from unbroken.coordinator.balancer.site_links import SiteLinkMeter
 from unbroken.coordinator.balancer.speeds import JUMP, SAMPLE_SECONDS, Speeds
+from unbroken.coordinator.balancer.thin_links import ThinLinks
 from unbroken.coordinator.balancer.unsteady import UnsteadyWorkers
 from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.membership import Membership
 from unbroken.coordinator.witnesses import checks_all, racks_in
 from unbroken.plan.budget import Budget
-from unbroken.plan.candidate import WorkerSpec, is_in_one_rack
+from unbroken.plan.candidate import ThinLink, WorkerSpec, is_in_one_rack
 from unbroken.plan.cost_model import REMOTE_BYTES_PER_SECOND
 from unbroken.plan.costs import Costs
 from unbroken.plan.layout import Layout, Quotas, balance_quotas
@@ -56,6 +57,8 @@ _NEGLIGIBLE = 0.1
 """If a large run's passes take less than this share of a step, balancing them costs more than it can gain."""
 _PAUSE, _RECENT_STEPS = 10, 10
 """A step whose passes took this many times as long as in any recent step had a pause, and says nothing about speeds."""
+_REMEASURED_STEPS, _CLEARLY_FASTER = 3, 2
+"""For so many steps without a thin link, a rate that is this many times the known one takes its place."""
 
 
 class _Search(NamedTuple):
@@ -80,6 +83,7 @@ class Balancer:
         self._shallow_planner = cache(self._planner_for)
         self.first_speeds = FirstSpeeds(config.speeds, membership)
         self.speeds = Speeds(config.profile, config.deadline, self.first_speeds.of)
+        self.thin_links = ThinLinks(config.deadline, config.generation, membership)
         self.step_seconds = 0.0
         self.proposal: Layout | None = None
         """The layout to switch to at the next quiesce."""
@@ -90,6 +94,7 @@ class Balancer:
         self._config, self._membership = config, membership
         self._costs, self._calibration = Costs(config.profile), Calibration(config.profile)
         self._drift, self._link, self._site_meter = LayerDrift(), REMOTE_BYTES_PER_SECOND, SiteLinkMeter()
+        self._steps_to_remeasure = 0
         self._losses, self._unsteady = Losses(config.deadline), UnsteadyWorkers()
         self._recent_seconds: deque[float] = deque(maxlen=_RECENT_STEPS)
         self._plan_is_stale, self._after_eviction, self._repairing = True, False, False
@@ -126,7 +131,12 @@ class Balancer:
     def measured_costs(self) -> m.MeasuredCosts | None:
         if not self._calibration.done:
             return None
-        return m.MeasuredCosts(tuple(layer.seconds for layer in self.profile.layers), self._link)
+        layer_seconds = tuple(layer.seconds for layer in self.profile.layers)
+        return m.MeasuredCosts(layer_seconds, self._link, tuple(self.thin_links.thin.values()))
+
+    def slow(self) -> dict[str, float]:
+        """The workers that compute slowly or have a thin link, each with its share of the usual speed."""
+        return self.speeds.slow() | {worker: round(link.speed, 2) for worker, link in self.thin_links.workers().items()}
 
     def percent_speeds(self) -> tuple[int, ...]:
         """For `Work.speeds`."""
@@ -139,6 +149,7 @@ class Balancer:
         self._trial.inherit(decision.on_trial if decision else None, layout)
         if decision and decision.costs:
             self._link = decision.costs.link
+            self.thin_links.inherit(decision.costs.thin_links)
             self._plan_with(self._calibration.adopt(decision.costs.layer_seconds))
 
     def usable(self, workers: Iterable[str]) -> list[str]:
@@ -189,6 +200,7 @@ class Balancer:
     def observe(self, votes: Mapping[str, m.Vote]) -> None:
         """Takes the times of a step."""
         assert self.layout is not None
+        self.thin_links.observe(votes)
         if self._repairing:  # The work of a repaired step was not shared out by the quotas.
             self._repairing = False
             return
@@ -215,7 +227,28 @@ class Balancer:
         mean_running = statistics.fmean(running, weights=[*map(self.speeds.of, votes)])
         self._plan_is_stale |= self._trial.observe(mean_running, self._membership.now) or shifted
         self._measure_sites(self.layout, votes)
+        if self._steps_to_remeasure and not (local or any(map(self.thin_links.of, votes))):
+            self._remeasure_link(layout, votes)
         self._credit_challenger(self.layout)
+
+    def judge_links(self) -> bool:
+        """Takes the results of speed tests. Returns whether a link has been found thin, or well again."""
+        if not self.thin_links.judge():
+            return False
+        self._drop_search()
+        self._trial.forget_old_speeds()
+        self._steps_to_remeasure = _REMEASURED_STEPS
+        self._plan_is_stale, self._searched_at, self._challenger = True, (), None
+        self._foreseeable_seconds = max(self._foreseeable_seconds, _WORKERS_LAST_SECONDS)
+        return True
+
+    def _remeasure_link(self, layout: Layout, votes: Mapping[str, m.Vote]) -> None:
+        """A link that was thin from the start has lowered the rate that was measured for all."""
+        self._steps_to_remeasure -= 1
+        rate = measured_link(self.profile, layout, votes, self._site_of)
+        if rate > _CLEARLY_FASTER * self._link:
+            self._link = rate
+            self._plan_anew()
 
     def _measure_sites(self, layout: Layout, votes: Mapping[str, m.Vote]) -> None:
         sites = {worker: self._site_of(worker) for worker in votes}
@@ -311,7 +344,7 @@ class Balancer:
 
     def plan_as_equals(self, held: Mapping[str, frozenset[str]]) -> Layout:
         """A plan that leaves out no worker for being slow, and as few as it can for being small."""
-        candidates = tuple(worker._replace(speed=1.0) for worker in self._candidates(held))
+        candidates = tuple(worker._replace(speed=1.0, thin_link=None) for worker in self._candidates(held))
         return self._plan_for_waiting_workers(Request(self.planner, candidates, fewest_spares=True))
 
     def _plan_for_waiting_workers(self, request: Request) -> Layout:
@@ -473,7 +506,9 @@ class Balancer:
     def _candidate(self, worker: str, layer_states: frozenset[str] = frozenset()) -> WorkerSpec:
         peer, speed = self._membership.live[worker].peer, self.speeds.of(worker)
         places = machine(peer), m.machine_of(worker), peer.rack, peer.site
-        return WorkerSpec(worker, peer.memory, layer_states, speed, *places, self._is_unreliable(worker))
+        link = self.thin_links.of(worker)
+        troubles = self._is_unreliable(worker), ThinLink(link.name, link.rate) if link else None
+        return WorkerSpec(worker, peer.memory, layer_states, speed, *places, *troubles)
 
     def _is_unreliable(self, worker: str) -> bool:
         return self._losses.is_unreliable(m.machine_of(worker), self._membership.now)
