@@ -1,13 +1,10 @@
-# One host's thin link holds the whole run to its speed
 
-Severity: broken promise. Status: open.
 
-**How it showed.** Six hosts trained two stages, and one host's link fell to 5 Mbit/s. Steps then took 5.8 s, against 1.2 s without that host. It kept its place, and neither a warning nor `unbroken status` named it.
+**Cause.** A worker's speed came only from the time of its passes. All hosts shared one rate for their links, which was measured once. Only links between sites were measured as the run went on.
 
-**Found by.** An independent tester, at `d14d9341`.
+**Fix.** Slow flows give suspects, speed tests decide, and the planner prices the link: see [thin-links.md](../thin-links.md). A warning and `unbroken status` name the host. Its workers send state only if no other holder has it.
 
-**Cause.** A worker's speed comes only from the time of its passes (`Speeds.observe` in coordinator/balancer/speeds.py). All hosts share one rate for their links, which is measured once (`Balancer._time_layers`). Only links between sites are measured as the run goes on.
+**Cost.** One system call for each remote peer in a step, and a rare speed test in a healthy run. Votes, reports and decisions have new fields.
 
-**Fix.** None was tried. Measure each host's link as coordinator/balancer/site_links.py does for sites, price it in the plan, and name the host.
-
-**Test.** `tests/simulation/test_open_slowdowns.py::test_a_host_with_a_thin_link_costs_little_more_than_one_that_is_gone` is expected to fail. It delays that host's messages. A fix that reads `Transport.paths` must teach the simulation's stand-in to report the delay.
+**Test.** `tests/simulation/test_open_slowdowns.py::test_a_host_with_a_thin_link_costs_little_more_than_one_that_is_gone`, whose thin link now also reports its delays, as a kernel would.
+`tests/coordinator/test_thin_links.py` has other places, one-way links, several thin hosts, 1,000 hosts, noise and a failover. `tests/comm/test_link_meter.py` reads real sockets.

@@ -1,0 +1,51 @@
+# A plan has a budget, and runs between the coordinator's turns
+
+**The problem.** `Planner.plan` ran on the coordinator's loop with no bound. For 64 unequal workers with racks and sites it outlasted the 3 s after which a host replaces its coordinator,
+so [no step was made](bugs/planning-deposes-every-coordinator.md). Among 360 random pools of 16 to 1,000 workers (`benchmarks/planning.py`), the longest plan took 12 s.
+
+**The limit.** No hardware bounds a search from below: it can stop at any time. The floor is the first layout that fits, for which each worker is placed once, a few milliseconds for 1,000.
+So the aim was 1 s, with a loop that never waits for more than a fraction of the 0.75 s after which hosts doubt their coordinator.
+
+## Where the time went
+
+In the profiles of the three longest plans, nothing was quadratic in the workers. The search scored 2,000 to 5,000 candidates of 25 to 100 chunks each, at 1 to 4 ms.
+
+| share of the time | 32 and 64 workers | 1,000 workers |
+|---|---|---|
+| Swaps that spread a group over racks, each scored in full | 47% | under 5% |
+| Whether a stage fits, for up to ten in-flight limits | 34% | 12% |
+| What crosses between sites, worked out twice for each candidate | 17% | 19% |
+| Which layer states each worker could keep, once for each size of memory | under 5% | 11% |
+| Plans for the faster half, its half, and so on | none | 69% |
+
+The rows overlap.
+
+## Three changes
+
+1. **The search is cheaper.** A swap only has to fit, which one check at the lowest limits tells. A stage's memory, a crossing and a holder's reusable bytes are cached. The plans that we compared stayed the same.
+2. **A budget** (`plan/budget.py`). Each piece of the search is charged a count that we fitted to its time. Each phase gets a share of what is left, and passes on what it does not use.
+   A phase that has spent its share still goes on until it has a layout that fits, and a pool of unequal workers until one has replicas, if any guess has. Groups are always spread over racks.
+   Work is charged whether or not a cache had the answer, so a plan depends only on its arguments.
+3. **Slices** (`coordinator/balancer/planning.py`). A plan that needs more than about 0.1 s raises `StillPlanning`, and the state machine asks again at each tick, as it does for the store's answer.
+   The server makes the plan, and calls one turn of its own loop after every 5 ms of it. Steps are decided and workers evicted meanwhile.
+
+Two rules keep a changing pool from starting its plan anew for ever. If workers have come or gone while all wait, the finished plan is adapted to them at once. If hosts arrive during a search beside training, they wait for the next.
+
+Once the layers have been timed, one search gets ten times the budget. Nobody waits for it, and it is dropped if a worker comes or goes. It makes up for what the budget has cut from the first plan, at the price of one change of layout.
+
+RESULTS
+
+## What lost
+
+- **A thread,** rejected by reasoning. Each call into ZeroMQ gives up the GIL, and would then wait 5 ms for it: 200 messages a second, where 1,000 workers send 2,000. The simulation could not have repeated it either.
+- **Another process,** likewise not built. It needs a fork of a process with threads, or a second import, and one more thing that can die.
+- **Pings from within a blocking plan.** The hosts would have been content, but no step would have been decided and nobody evicted.
+- **A budget of 800,000 units** instead of 1,200,000. Of the first 120 pools, 6 got plans that were over 3% slower, by up to 23%. With the larger budget, one did.
+- **A wrong guess:** that the worst plans came from trying interleaved guesses before deeper ones. We changed that order, and they stayed as they were. Their best layouts were chains (`plan/chain.py`), which come last.
+
+## What is left
+
+- A slice can be longer than it is charged for. The cuts of a deep model take up to 50 ms in one call of NumPy's loops, and Python's collector can add as much as it always could.
+- `Planner.usable` and `shortfall` still run within one turn. Over 60 pools that grew host by host, `usable` took at most 0.03 s. `shortfall` took 0.26 s, and now uses only the quick search beyond twelve workers. So its advice may name one worker too many.
+
+**Deleted:** nothing but repeated work. This design adds about 300 lines.

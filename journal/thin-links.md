@@ -1,0 +1,38 @@
+# A thin link is found by a speed test with a control
+
+**The problem.** One of six hosts' links fell to 5 Mbit/s, and [every step took 5.8 s](bugs/thin-link-holds-the-run-to-its-speed.md), against 1.2 s without that host. Speeds came only from passes, and all hosts shared one rate for their links.
+
+**The limit** is the run without that host. The least that finding it can cost is one slow step, since no layout changes within a step.
+
+**Where the time went.** The thin host's passes took their usual 0.5 s. Its all-reduce sends about 2.8 MB each way, which takes 4.4 s at 5 Mbit/s, and all six hosts waited for that. This is counted from the model's size, and agrees with the step's time.
+
+## The design
+
+1. **Suspects come from the step's own traffic** (`comm/link_meter.py`). Linux counts for how long each connection has had bytes under way, and for how much of that the receiver had no room. The difference is the network's time, whatever the cores are doing.
+   A vote carries the flows for which that was 15% of the time or more.
+2. **A verdict comes from a speed test** (`coordinator/balancer/speed_tests.py`). The suspect trades 0.6 s' worth of filler with a partner, who trades as much with a third host at the same time. A link is thin if that control is four times as fast, in either direction, twice in a row with different partners.
+3. **The planner prices it** (`plan/thin_links.py`), and also plans without those hosts. So a host that the run needs, or whose link costs less than its workers add, keeps its place. It is named either way.
+4. **A host that is left out is tested every two deadlines,** and is back after two tests in which the control is less than twice as fast. Each relapse doubles that wait, up to twelve deadlines. A successor inherits the verdicts.
+
+A healthy run has suspects too, since delayed acknowledgements make a chatty connection look busy. Searches that find nothing become rarer, down to one in 60 deadlines, unless the steps slow down by a fifth.
+
+## Options that we rejected, by reasoning
+
+| option | why not |
+|---|---|
+| Lower the worker's speed, and let quotas do the rest | A worker with no micro-batch still takes part in the all-reduce, which is where the bytes are. |
+| Judge by the step's traffic alone, as for sites | In a group of two, both ends show the same slow flows. And a host that is left out has no traffic, so it could be tried again only by another state transfer and more slow steps. |
+| The kernel's delivery rate | It is one sample, and a token bucket lets a short burst through at full speed. |
+| Time the filler in Python | A worker that waits for a core or the GIL would look like a thin link. |
+| Compare with a remembered rate | If all links become thin at once, the first hosts to be tested would be blamed. |
+
+RESULTS
+
+## What is left
+
+- A verdict needs three hosts in one site. With two, nobody can tell which end is thin.
+- A proxy that throttles by not reading looks like a busy receiver, and is not found. Nor is a link above about 1.3 Gbit/s, since a test sends at most 32 MiB, or one that is less than four times as thin as the others.
+- If most hosts are thin, the sound ones are found by chance, which can take minutes.
+- The step in which the verdict falls is not restarted.
+
+**Deleted:** nothing. This design adds about 600 lines.
