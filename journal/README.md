@@ -108,6 +108,8 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [two-way.md](two-way.md) | A two-way pipeline, and orders of passes compared on 64 hosts. |
 | [planner.md](planner.md) | Fitting the cost model that chooses the stages, the cuts and the data-parallel groups. |
 | [unequal-hosts.md](unequal-hosts.md) | Cuts follow each stage's own memory, a small host may stay a spare, and each layer is kept in two racks. |
+| [planning-budget.md](planning-budget.md) | A plan's work is counted and bounded, and the coordinator takes its turns between the slices. |
+| [thin-links.md](thin-links.md) | Finding the host whose link is thin, by a speed test with a control. |
 | [sites.md](sites.md) | Pricing and measuring the link between sites. |
 | [newcomers-and-churn.md](newcomers-and-churn.md) | When a newcomer stays a spare, what a replaced host costs, and pipelines for large mixed pools. |
 | [first-layout.md](first-layout.md) | Why starts of one job differed in their layout. |

@@ -33,8 +33,6 @@ Two rules keep a changing pool from starting its plan anew for ever. If workers 
 
 Once the layers have been timed, one search gets ten times the budget. Nobody waits for it, and it is dropped if a worker comes or goes. It makes up for what the budget has cut from the first plan, at the price of one change of layout.
 
-RESULTS
-
 ## What lost
 
 - **A thread,** rejected by reasoning. Each call into ZeroMQ gives up the GIL, and would then wait 5 ms for it: 200 messages a second, where 1,000 workers send 2,000. The simulation could not have repeated it either.

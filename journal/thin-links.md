@@ -26,8 +26,6 @@ A healthy run has suspects too, since delayed acknowledgements make a chatty con
 | Time the filler in Python | A worker that waits for a core or the GIL would look like a thin link. |
 | Compare with a remembered rate | If all links become thin at once, the first hosts to be tested would be blamed. |
 
-RESULTS
-
 ## What is left
 
 - A verdict needs three hosts in one site. With two, nobody can tell which end is thin.

@@ -468,7 +468,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | bug | status |
 |---|---|
 | [After a restore, a few unrelated flipped bits end a sound run](flips-in-repeated-steps-blame-the-job.md) | **open** |
-| [A plan for many unequal hosts takes so long that every coordinator is replaced](planning-deposes-every-coordinator.md) | **open** |
+| [A plan for many unequal hosts takes so long that every coordinator is replaced](planning-deposes-every-coordinator.md) | fixed |
 | [In a split of a large run, the sides depose each other again and again](split-halves-depose-each-other.md) | **open** |
 | [Without repairs, a host's short stalls keep a long step from ever ending](hiccups-discard-every-long-step.md) | fixed |
 | [Spot checks take memory that no plan counts](spot-checks-take-memory-beyond-the-plan.md) | **open** |
@@ -604,7 +604,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [The pins of examples would have swamped a large run's coordinator](pins-swell-a-large-run-s-messages.md) | fixed |
 | [One key on S3 can make a whole folder unreadable](listing-fails-for-one-key.md) | **open** |
 | [A host that stalls briefly now and then changes the layout for ever](hiccups-keep-changing-the-layout.md) | fixed |
-| [One host's thin link holds the whole run to its speed](thin-link-holds-the-run-to-its-speed.md) | **open** |
+| [One host's thin link holds the whole run to its speed](thin-link-holds-the-run-to-its-speed.md) | fixed |
 | [The loss of all relays at once evicts healthy workers](loss-of-all-relays-evicts-healthy-workers.md) | **open** |
 | [A coordinator that gets too little of a core keeps the lead beside an idle host](starved-coordinator-keeps-the-lead.md) | **open** |
 | [The dashboard and `status` have small faults](small-faults-of-the-dashboard.md) | **open** |
