@@ -49,8 +49,8 @@ _FINALISTS = 3
 """Local search starts from this many of the best guesses."""
 _MOST_GAINED = 1.35
 """Local search seldom improves a guess by more than this factor."""
-_FOR_ALL_WORKERS, _FOR_THE_FASTER_HALF = 0.7, 0.7
-_FOR_EQUALS, _FOR_CHAINS, _FOR_TEAMS, _FOR_GUESSES = 0.4, 0.5, 0.6, 0.7
+_FOR_ALL_WORKERS, _FOR_THE_FASTER_HALF = 0.85, 0.7
+_FOR_EQUALS, _FOR_CHAINS, _FOR_TEAMS, _FOR_GUESSES = 0.4, 0.6, 0.7, 0.45
 """Each phase's share of the budget that is left when it begins."""
 _PREPARING_WORK = 4
 """What the budget is charged for going through the workers once, for each of them."""
