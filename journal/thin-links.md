@@ -14,6 +14,8 @@
 3. **The planner prices it** (`plan/thin_links.py`), and also plans without those hosts. So a host that the run needs, or whose link costs less than its workers add, keeps its place. It is named either way.
 4. **A host that is left out is tested every two deadlines,** and is back after two tests in which the control is less than twice as fast. Each relapse doubles that wait, up to twelve deadlines. A successor inherits the verdicts.
 
+If every flow has a thin end, the traffic shows no sound partner, and the control is slow too. Six hosts then all test each other, once, to find partners. Without that survey, four thin hosts of six were still in place after 45 s.
+
 A healthy run has suspects too, since delayed acknowledgements make a chatty connection look busy. Searches that find nothing become rarer, down to one in 60 deadlines, unless the steps slow down by a fifth.
 
 ## Options that we rejected, by reasoning
@@ -30,7 +32,7 @@ A healthy run has suspects too, since delayed acknowledgements make a chatty con
 
 - A verdict needs three hosts in one site. With two, nobody can tell which end is thin.
 - A proxy that throttles by not reading looks like a busy receiver, and is not found. Nor is a link above about 1.3 Gbit/s, since a test sends at most 32 MiB, or one that is less than four times as thin as the others.
-- If most hosts are thin, the sound ones are found by chance, which can take minutes.
+- If most hosts are thin, a survey of six hosts must contain two sound ones. Otherwise they are found by chance, which can take minutes.
 - The step in which the verdict falls is not restarted.
 
 **Deleted:** nothing. This design adds about 600 lines.

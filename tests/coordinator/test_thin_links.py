@@ -146,12 +146,13 @@ def test_several_thin_hosts_are_all_left_out_within_ten_steps(hosts: int, thin: 
     assert run.left_out == run.blamed == set(victims)
 
 
-def test_the_two_sound_hosts_among_four_thin_ones_are_found() -> None:
-    run = Run(6)
-    victims = [worker for group in run.layout.dp_groups for worker in group[:2]]
+@pytest.mark.parametrize(("hosts", "thin_in_a_group"), [(4, 1), (6, 2)])
+def test_the_sound_hosts_are_found_even_if_every_flow_has_a_thin_end(hosts: int, thin_in_a_group: int) -> None:
+    run = Run(hosts)
+    victims = [worker for group in run.layout.dp_groups for worker in group[:thin_in_a_group]]
     run.set_links(victims, THIN)
-    run.train(seconds=240)
-    assert run.blamed == set(victims)
+    run.train(10)
+    assert run.blamed == run.left_out == set(victims)
 
 
 @pytest.mark.parametrize("rate", [THIN, 20 * THIN, FAST])

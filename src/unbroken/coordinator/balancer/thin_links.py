@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 
 from unbroken.comm import messages as m
 from unbroken.coordinator.balancer.first_speeds import machine
-from unbroken.coordinator.balancer.speed_tests import SpeedTests, Trial
+from unbroken.coordinator.balancer.speed_tests import SpeedTests, Survey, Trial
 from unbroken.coordinator.membership import Membership
 
 _THINNER, _STILL_THINNER = 4, 2
@@ -23,6 +23,8 @@ _FEWEST_SUSPECTS, _SUSPECTS_SHARE = 4, 1 / 8
 """One round tests no more than the larger of this number and this share of the hosts."""
 _SLOWDOWN = 1.2
 """Once two steps in a row take this many times as long as before, suspects are tested without the usual wait."""
+_SURVEYED, _SLOWDOWN_FOR_A_SURVEY = 6, 1.5
+"""If a control was slow, so many hosts are surveyed: once, and again when the steps have slowed down by the factor."""
 _RECENT_SECONDS = 1.0
 """Flows count for so long after their vote, since workers report those of short steps only now and then."""
 # Durations, as multiples of --deadline.
@@ -62,6 +64,10 @@ class _Traffic:
         """What the link carried while it was busy, out and in. 0 if nothing was held back."""
         return _rate(self.sent), _rate(self.received)
 
+    @property
+    def slower_rate(self) -> float:
+        return min(filter(None, self.rates), default=0.0)
+
 
 class ThinLinks:
     def __init__(self, deadline: float, generation: int, membership: Membership) -> None:
@@ -75,7 +81,9 @@ class ThinLinks:
         """By worker: when it last voted with `Vote.held_flows`, and those."""
         self._placed: set[str] = set()
         self._fast: set[str] = set()
-        """The workers that did best in the last round."""
+        """The workers that were clearly faster than others in the last round."""
+        self._survey: Survey | None = None
+        self._may_survey, self._surveyed_at = True, -math.inf
         self._search_at, self._searched_at, self._wait = 0.0, -math.inf, _FIRST_WAIT
         self._stepped_at: deque[float] = deque(maxlen=3)
         self._usual_step, self._computing_share = math.inf, 1.0
@@ -105,6 +113,7 @@ class ThinLinks:
             shorter, longer = sorted((second - first, now - second))
             self._usual_step = min(self._usual_step, longer)
             if shorter > _SLOWDOWN * self._usual_step:
+                self._may_survey |= shorter > _SLOWDOWN_FOR_A_SURVEY * self._usual_step
                 self._usual_step = longer
                 self._search_at = min(self._search_at, self._searched_at + self._deadline)
 
@@ -112,9 +121,9 @@ class ThinLinks:
         """Call this often while the workers compute. Returns the messages to send, by worker."""
         if self._tests:
             return {}
-        now, due = self._membership.now, self._due()
-        is_search = bool(self._held) and now >= self._search_at
-        if not (due or is_search):
+        now, due, survey = self._membership.now, self._due(), self._survey
+        is_search = bool(self._held) and now >= self._search_at and survey is None
+        if not (due or is_search or survey):
             return {}
         peers, traffic = self._one_worker_each(), self._traffic()
         for link in due:
@@ -122,14 +131,14 @@ class ThinLinks:
             record.tested_at, record.seen_at = now, now if link in peers else record.seen_at
         expected = {link: self._records[link].rate for link in due}
         if is_search:
-            expected = {link: min(filter(None, traffic[link].rates)) for link in self._suspects(traffic)} | expected
+            expected = {link: traffic[link].slower_rate for link in self._suspects(traffic, peers)} | expected
             self._searched_at, self._search_at = now, now + self._wait * self._deadline
             self._wait = min(2 * self._wait, _LONGEST_WAIT)
-        self._seq = m.SequenceNumber(self._seq.generation, self._seq.number + 1)
+        self._seq, self._survey = m.SequenceNumber(self._seq.generation, self._seq.number + 1), None
         trials = list(self._trials({link: rate for link, rate in expected.items() if link in peers}, peers, traffic))
         for link in set(due) - {link_of(trial.suspect) for trial in trials}:
             self._records[link].is_in_doubt = False
-        self._tests = SpeedTests(self._seq, trials, now) if trials else None
+        self._tests = SpeedTests(self._seq, trials, now, survey) if trials or survey else None
         return self._tests.orders if self._tests else {}
 
     def judge(self) -> bool:
@@ -139,14 +148,25 @@ class ThinLinks:
             del self._records[link]
             self.thin.pop(link, None)
         if tests and (tests.collect(self._membership.live) or now - tests.began > _PATIENCE * self._deadline):
-            self._tests, self._fast, traffic = None, tests.fastest(), self._traffic()
-            for trial in tests.trials:
-                link = link_of(trial.suspect)
-                if finding := tests.finding(trial, carried=traffic[link].rates):
-                    self._take(link, *finding)
-                elif record := self._records.get(link):
-                    record.is_in_doubt = False
+            self._tests = None
+            self._conclude(tests)
         return self.thin != before
+
+    def _conclude(self, tests: SpeedTests) -> None:
+        traffic, self._fast = self._traffic(), tests.fastest()
+        for trial in tests.trials:
+            link = link_of(trial.suspect)
+            if finding := tests.finding(trial, carried=traffic[link].rates):
+                self._take(link, *finding)
+            elif record := self._records.get(link):
+                record.is_in_doubt = False
+        if tests.has_survey and self._fast:
+            self._search_at = self._surveyed_at = self._membership.now
+        elif self._may_survey and (unclear := next(filter(tests.had_a_slow_control, tests.trials), None)):
+            peers = sorted(self._one_worker_each().items())
+            nearby = [peer for link, peer in peers if peer.site == unclear.suspect.site and link not in self.thin]
+            chosen = random.Random(self._seq.number).sample(nearby, min(len(nearby), _SURVEYED))
+            self._survey, self._may_survey = Survey(chosen, unclear.expected), False
 
     def _take(self, link: str, rate: float, shortfall: float) -> None:
         now, was_thin = self._membership.now, link in self.thin
@@ -198,18 +218,19 @@ class ThinLinks:
                     traffic[receiver].received.append(flow)
         return traffic
 
-    def _suspects(self, traffic: Mapping[str, _Traffic]) -> list[str]:
-        """The links whose flows stand out, or else the worst one. If most links are thin, none stands out."""
+    def _suspects(self, traffic: Mapping[str, _Traffic], peers: Mapping[str, m.Peer]) -> list[str]:
+        """The links whose flows stand out, or else one of the worst. After a survey, all that it has not cleared."""
         live = self._membership.live
         in_use = {link_of(live[worker].peer) for worker in self._placed if worker in live} - self.thin.keys()
-        seconds = {link: traffic[link].seconds if link in traffic else 0.0 for link in sorted(in_use)}
-        worst_first = sorted(filter(seconds.__getitem__, seconds), key=lambda link: -seconds[link])
-        if not worst_first:
-            return []
-        limit = _STANDS_OUT * sorted(seconds.values())[len(seconds) // 4]
+        seconds = {link: traffic[link].seconds if link in traffic else 0.0 for link in sorted(in_use & peers.keys())}
+        follows_survey = self._membership.now - self._surveyed_at < self._deadline
+        held = [link for link in seconds if seconds[link] and not (follows_survey and peers[link].id in self._fast)]
         most = max(_FEWEST_SUSPECTS, int(_SUSPECTS_SHARE * len(seconds)))
-        standing_out = [link for link in worst_first[:most] if seconds[link] >= limit]
-        return standing_out or [worst_first[self._seq.number % min(len(worst_first), most)]]
+        worst = sorted(held, key=lambda link: -seconds[link])[:most]
+        if follows_survey or not worst:
+            return worst
+        limit = _STANDS_OUT * sorted(seconds.values())[len(seconds) // 4]
+        return [link for link in worst if seconds[link] >= limit] or [worst[self._seq.number % len(worst)]]
 
     def _trials(
         self, expected: Mapping[str, float], peers: Mapping[str, m.Peer], traffic: Mapping[str, _Traffic]
@@ -228,8 +249,9 @@ class ThinLinks:
             others = [other for other in by_site[peers[link].site] if other != link]
             if len(others) < 2:
                 continue
-            # The more trusted half takes turns, and a link's second test has the other of its two hosts as the partner.
-            trusted, first = max(len(others) // 2, 2), 2 * number
+            # The most trusted take turns, and a link's second test has the other of its two hosts as the partner.
+            fast = sum(peers[other].id in self._fast and other not in self.thin for other in others)
+            trusted, first = max(fast or len(others) // 2, 2), 2 * number
             partner, third = (others[(first + turn) % trusted] for turn in (0, 1))
             if link in self._records and self._records[link].is_in_doubt:
                 partner, third = third, partner
