@@ -34,15 +34,16 @@ Simulated, one run each. The first five rows have no repairs.
 | 3, 1 | 360 s | 0.7 s | 25 s | 1, 3 | 4 | 37, 2 |
 | 3, 1 | 360 s | 7 s, so evicted | 250 s | 2, 2 | 4 | 5, 5 |
 | 6, 5 | 36 s | 0.5 to 3 s | 25 s | 0, 7 | 8 | 30, 5 |
-| 6, all 6 | 36 s | 0.5 to 3 s | 25 s | **0, 0** | 8 | 34, 29 |
+| 6, all 6 | 36 s | 0.5 to 3 s | 25 s | 0, see below | 8 | 34, 29 |
 | 4, 1 | 2 s | 0.7 s | 25 s | 123, 126 | 150 | 25, 5 |
 | 4, 2 | 2 s | 0.5 to 2 s | 12 s | 108, 113 | 150 | 55, 8 |
 | 4, 2 | 4 s | 3 s | 25 s | 55, 55 | 75 | 49, 9 |
 | 4, 1 | 0.2 s | 3 s | 20 s | 330, 326 | 500 | 11, 11 |
 
-Where all hosts stall, each coordinator is deposed in its turn, and every failover discards the step. That is the election's patience, which this rule does not touch.
+Where all hosts stall, each coordinator is deposed in its turn, and every failover discards the step. So after three new coordinators without a step, a host outwaits a silent one for 4 s, for the next ten steps (`agent/following/fruitless_terms.py`).
+With the real election and four hosts that stall for 2 s, five minutes then had 6 steps and 3 coordinators, where they had 0 and 26. A first version forgot at each step, and made 2 steps.
 
-**The cost.** A host with recurring stalls that then really freezes is suspected later: after 1.2 s for stalls of 0.7 s, and at worst at its eviction. So is any host once three have stalled. No other real loss costs more than before.
+**The cost.** A host with recurring stalls that then really freezes is suspected later: after 1.2 s for stalls of 0.7 s, and at worst at its eviction. So is any host once three have stalled. After three failovers without a step, a frozen coordinator is replaced after 4 s instead of 1.5. No other real loss costs more than before.
 
 ## A wrong guess
 

@@ -14,4 +14,4 @@ Patience rises only with three false alarms in a minute (`Membership.unresponsiv
 
 **Cost.** A real freeze of a host that keeps stalling is suspected later.
 
-**Test.** `tests/simulation/test_hiccups.py::test_long_steps_end_although_a_host_has_a_hiccup_in_each`, the two tests after it, and `tests/coordinator/test_patience.py`.
+**Test.** `tests/simulation/test_hiccups.py::test_long_steps_end_although_a_host_has_a_hiccup_in_each`, the three tests after it, and `tests/coordinator/test_patience.py`.

@@ -15,11 +15,12 @@ _PERIOD = 25.0
 
 
 def stall(script: Script, host: Host, seconds: float) -> None:
-    script.declare("freeze_host", "freeze_worker")
-    for process in (host, *host.workers):
+    script.declare("freeze_host", "freeze_worker", "freeze_coordinator")
+    processes = host, *host.workers, *host.leaders
+    for process in processes:
         process.freeze()
     script.wait(seconds)
-    for process in (host, *host.workers):
+    for process in processes:
         process.thaw()
 
 
@@ -31,10 +32,10 @@ def hiccups(script: Script, count: int, lengths: tuple[float, ...] = (0.7,), per
             stall(script, host, seconds)
 
 
-def with_long_steps(seed: int, hosts: int, step_seconds: float, repairs: bool = False) -> Script:
+def with_long_steps(seed: int, hosts: int, step_seconds: float, repairs: bool = False, relayed: bool = False) -> Script:
     shape, no_repair_share = Shape(4, False, 18), float(not repairs)
     terms = scenario((1,) * hosts, shape, LayoutConfig(1, 1), step_seconds, no_repair_share=no_repair_share)
-    script = Script(terms, seed)
+    script = Script(terms, seed, relayed)
     script.until_event(events.LaidOut)
     return script
 
@@ -56,6 +57,12 @@ def test_so_do_steps_and_periods_of_ten_times_the_length() -> None:
 def test_they_also_end_if_most_hosts_have_hiccups_of_all_lengths() -> None:
     script = with_long_steps(JITTERS[0], 6, 36)
     assert steps_within(script, lambda: hiccups(script, 12, (0.5, 0.7, 1.2, 2.0, 3.0))) >= 4
+
+
+def test_and_if_every_host_s_hiccups_are_long_enough_to_depose_its_coordinator() -> None:
+    script = with_long_steps(JITTERS[0], 4, 36, relayed=True)
+    hiccups(script, 12, (2.0,) * 4)
+    assert script.events(events.Stepped)[-1].step >= 4
 
 
 def test_the_layout_settles_beside_a_host_with_regular_hiccups() -> None:

@@ -24,6 +24,7 @@ import zmq
 
 from unbroken.agent.following.connections import AgentConnections
 from unbroken.agent.following.election_backoff import ElectionBackoff, backoff
+from unbroken.agent.following.fruitless_terms import FruitlessTerms
 from unbroken.agent.following.standing import Doubt, Standing
 from unbroken.agent.processes.fork_client import CandidateRole, Child, ForkClient
 from unbroken.comm import messages as m
@@ -94,7 +95,7 @@ class CoordinatorClient:
         self._now = self._heard = self._lost_at = 0.0
         self._stand_at = 0.0  # The earliest time at which this host may stand again.
         self._take_over_at, self._take_overs = 0.0, 0
-        self._doubt = Doubt(election)
+        self._doubt, self._fruitless = Doubt(election), FruitlessTerms(self._deadline)
         self._own_doubt = 0, 0.0  # The generation of the claim that this host has doubted for a refusal, and when.
         self._side = 0  # A copy of `Watcher.side`, for the thread that polls etcd.
         self._etcd_is_away = False
@@ -166,6 +167,7 @@ class CoordinatorClient:
         self.standing.note_workers(self._watcher.pulse.silences.keys())
         if any(isinstance(event, Saved) for event in events):
             self.standing.note_save()
+        self._fruitless.note(len(self.followed), events)
         if connections.is_lost(now, dropped or self.silence > self._doubt_timeout) and not self._lost.is_set():
             self._lost_at = now
             self._lost.set()
@@ -451,10 +453,10 @@ class CoordinatorClient:
                 return self._connect(claim.address)
         frozen = self.connections.coordinating and self.silence > _LOCAL_SILENCE_LIMIT * self._deadline
         self._watcher.board.read_claim(leadership, is_vacant=claim is None or dead or frozen)
-        if claim is None or dead or frozen:
-            self._stand(leadership.revision)
-        else:
+        if claim is not None and not (dead or frozen):
             self._warn_if_unreached(claim)
+        elif not (self._connected_to and self._fruitless.outwaits(self.silence)):
+            self._stand(leadership.revision)
         return None
 
     def _warn_if_unreached(self, claim: Claim) -> None:
