@@ -1,7 +1,5 @@
 """The manifest, which describes a checkpoint, and the paths of a checkpoint's files."""
 
-import hmac
-import os
 import re
 from collections.abc import Iterable, Mapping
 
@@ -34,7 +32,6 @@ class Manifest(msgspec.Struct, frozen=True, rename={"layer_states": "parts"}):
     """The run's id. Older manifests have none, and the checksum is over the encoding, which omits an unset field."""
     file: str | msgspec.UnsetType = msgspec.UNSET
     """The manifest's own path. Only a run that has a ledger sets it, so older versions take no such checkpoint."""
-    signature: str | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def path(self) -> str:
@@ -56,14 +53,7 @@ class Manifest(msgspec.Struct, frozen=True, rename={"layer_states": "parts"}):
         found = (attempt_of(shard.path) for shard in self.shards)
         return sorted({attempt[1] for attempt in found if attempt}, reverse=True)
 
-    def due_signature(self) -> str:
-        """A trial. The key comes by a variable, where a real design would derive it from `Credentials`."""
-        bare = msgspec.structs.replace(self, checksum="", signature=msgspec.UNSET)
-        return hmac.new(os.environb[b"STORE_KEY"], msgspec.json.encode(bare), "sha256").hexdigest()
-
     def encode(self) -> bytes:
-        if self.signature is msgspec.UNSET and not self.checksum and os.environ.get("STORE_KEY"):
-            self = msgspec.structs.replace(self, signature=self.due_signature())
         unsigned = msgspec.structs.replace(self, checksum="")
         signed = msgspec.structs.replace(self, checksum=digest(msgspec.json.encode(unsigned)))
         return msgspec.json.format(msgspec.json.encode(signed), indent=1) + b"\n"
@@ -119,9 +109,6 @@ def decode_manifest(data: bytes, step: int, path: str = "") -> Manifest:
         raise damaged(path, "cannot be read") from None
     if manifest.encode() != data or manifest.step != step:
         raise damaged(path, "does not match its checksum")
-    is_excused = manifest.signature is msgspec.UNSET and not os.environ.get("STORE_IS_STRICT")
-    if os.environ.get("STORE_KEY") and not is_excused and manifest.signature != manifest.due_signature():
-        raise damaged(path, "is not signed with this token")
     own_file = re.compile(re.escape(folder(step)) + r"/[\w-]+\.safetensors")
     if not all(own_file.fullmatch(shard.path) for shard in manifest.shards):
         raise damaged(path, "names a file outside its checkpoint")
