@@ -32,7 +32,7 @@ The plan was to delete the watch on folders too. It stays, and can now only add 
 ## What remains
 
 - Of more than a million examples, a fixed sample of a million is pinned. An example that draws is pinned by one draw, and one that asks for the step by step 1. The rest depends on the pins of files.
-- An object that the data set keeps, and that is no dictionary or list, is pinned only as memory and by its files.
+- An object that the data set keeps is pinned by its own arrays. Its other attributes may be times or caches, and depend on the pins of memory and of files.
 - We first dropped the count for `collate` too, and an independent reader objected: a job that had been refused was now unpinned. So a `collate` that reads over 32 bytes in C, from no file that is known, is refused again. One that also opens a file in Python passes, as it did.
 
 ## Cost

@@ -9,7 +9,8 @@ Severity: wrong answer. Status: fixed.
 **Cause.** `collate` may write into such a dictionary, which looks like an edit in the next epoch. So these examples were left out altogether.
 
 **Fix.** Each process hashes a stored example before and after `collate`, and pins it until that has changed it. The same run now exits 2, and names the example.
+A stored object had no pin of its contents either, nor had one that refers to a shared tokenizer. Such an object is now pinned by the tensors and arrays among its own attributes.
 
-**Cost.** Two more hashes for each stored example. Where `collate` does write, examples that draw random numbers have no pins, and nor have stored objects that are no dictionaries or lists.
+**Cost.** Two more hashes for each stored example. Where `collate` does write, examples that draw random numbers have no pins.
 
-**Test.** `test_an_edit_is_found_if_the_data_set_keeps_its_dictionaries` and `test_collate_may_change_a_row_that_is_several_examples_and_is_filled_anew` in `tests/data/test_example_pins.py`
+**Test.** `test_an_edit_is_found_if_the_data_set_keeps_its_dictionaries`, `test_an_edit_is_found_if_the_data_set_keeps_its_objects` and `test_collate_may_change_a_row_that_is_several_examples_and_is_filled_anew` in `tests/data/test_example_pins.py`

@@ -12,7 +12,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from dataclasses import dataclass, replace
-from functools import lru_cache
+from functools import cache, lru_cache
 from pathlib import Path
 from typing import Any
 from unittest.mock import Mock
@@ -33,6 +33,7 @@ from unbroken.checkpoint.store import Store
 from unbroken.data import Mixture, TokenShards, hashing
 from unbroken.data.collate_writes import CollateWrites
 from unbroken.data.example_hashes import ExampleHash
+from unbroken.data.example_pins import survey_examples
 from unbroken.data.memory import DataInMemory
 from unbroken.data.pins import DataPlan, ExampleKind, new_pins
 from unbroken.events import Pin, Pins
@@ -239,6 +240,33 @@ def test_an_edit_is_found_if_the_data_set_keeps_its_dictionaries(
     assert not changes(first, 3, 4) and not changes(worker(pins), 3, 4, 5, 6)
     Path(os.fsdecode(path_of(EDITED))).write_text("77")
     assert changes(worker(pins), 5, 6) == {f"example {EDITED}"}
+
+
+@pytest.mark.parametrize("writes", [False, True])
+def test_an_edit_is_found_if_the_data_set_keeps_its_objects(path_of: Callable[[int], bytes], writes: bool) -> None:
+    def collate(records: list[Record]) -> object:
+        for record in records if writes else ():
+            record.value, record.note = record.value.double(), torch.rand(1)
+        return of_records(records)
+
+    def job() -> Job:
+        return job_of(cache(lambda index: Record(torch.tensor(read_in_c(path_of(index))))), collate)
+
+    def worker(pins: Pins) -> Worker:
+        (new := Worker(job(), DataPlan(pins=pins, examples=kind))).watch.follow(new.model)
+        return new
+
+    kind = survey_examples(empty_model(job()), lambda: 0, lambda load: load())
+    first = worker({})
+    pins = first.step(1).pins | first.step(2).pins
+    assert not changes(first, 3, 4) and not changes(worker(pins), 3, 4, 5, 6)
+    Path(os.fsdecode(path_of(EDITED))).write_text("77")
+    assert changes(worker(pins), 5, 6) == {f"example {EDITED}, by its arrays,"}
+
+
+def test_an_object_may_hold_a_time_in_an_array(store: Store) -> None:
+    job = job_of(lambda index: Record(index, numpy.array([time.perf_counter_ns()])), of_records)
+    assert not changes(training(store, job), 1, 2, 3, 4)
 
 
 @pytest.mark.parametrize("variation", ["none", "random"])

@@ -1,4 +1,4 @@
-"""Remembers which of a data set's own dictionaries and lists `collate` has written into.
+"""Remembers which of a data set's own dictionaries, lists and objects `collate` has written into.
 
 Such an example no longer shows what was read. So a process pins a stored example only until `collate` changes it.
 """
@@ -7,7 +7,9 @@ import sys
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 
-from unbroken.data.example_hashes import ExampleHash
+from torch import Tensor
+
+from unbroken.data.example_hashes import ExampleHash, hash_of_arrays
 
 _FEW = 64
 
@@ -27,12 +29,12 @@ class CollateWrites:
     @contextmanager
     def collating(self, examples: Sequence[object]) -> Iterator[None]:
         """For `Model.collating`."""
-        before = [(example, ExampleHash(example).contents) for example in examples if not self.has_changed(example)]
+        before = [(example, _hashes(example)) for example in examples if not self.has_changed(example)]
         try:
             yield
         finally:
             for example, contents in before:
-                if ExampleHash(example).contents != contents:
+                if _hashes(example) != contents:
                     self._changed.update((id(container), container) for container in containers_of(example))
             if len(self._changed) > self._purge_at:
                 self._forget_dropped()
@@ -43,10 +45,15 @@ class CollateWrites:
         self._purge_at = 2 * len(self._changed) + _FEW
 
 
-def containers_of(example: object) -> Iterator[object]:
-    """The dictionary or the list that it is, or those in its tuple."""
+def _hashes(example: object) -> tuple[int, int]:
+    return ExampleHash(example).contents, hash_of_arrays(example)
+
+
+def containers_of(example: object, is_whole: bool = True) -> Iterator[object]:
+    """The dictionary, list or object that it is, or the dictionaries and lists in its tuple."""
+    is_an_object = is_whole and hasattr(example, "__dict__") and not isinstance(example, Tensor)
     if isinstance(example, tuple):
         for part in example:
-            yield from containers_of(part)
-    elif isinstance(example, Mapping | list):
+            yield from containers_of(part, is_whole=False)
+    elif isinstance(example, Mapping | list) or is_an_object:
         yield example

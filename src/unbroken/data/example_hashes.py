@@ -1,10 +1,12 @@
 """Hashes one example for its pin. Runs have stored these hashes, so they must not change."""
 
+import math
 import os
 from contextlib import suppress
 from functools import lru_cache
 from pathlib import PurePath
 
+import numpy
 import torch
 from torch import Tensor
 
@@ -13,6 +15,8 @@ from unbroken.numerics.batch_hashes import UNHASHABLE, DeepDigest, ShallowDigest
 from unbroken.numerics.digests import digest, keyed
 
 _LONGEST_PATH = 1024
+_MOST_ELEMENTS = 1 << 22
+"""A larger array in an example is likely to be the whole data set."""
 
 
 class ExampleHash(ShallowDigest):
@@ -47,6 +51,20 @@ def hash_of_objects(example: object) -> int:
     with suppress(*UNHASHABLE):
         return keyed(_WithoutFolders()(example))
     return 0
+
+
+def hash_of_arrays(example: object) -> int:
+    """Of the tensors and arrays among its own attributes, or 0 if it has none. To hash those changes nothing."""
+    attributes = {} if isinstance(example, Tensor) else getattr(example, "__dict__", {})
+    arrays = {name: value for name, value in attributes.items() if _is_an_array(value)}
+    own = {name: array for name, array in arrays.items() if math.prod(array.shape) <= _MOST_ELEMENTS}
+    return ExampleHash(own).contents if own else 0
+
+
+def _is_an_array(value: object) -> bool:
+    if isinstance(value, Tensor):
+        return not value.is_nested
+    return isinstance(value, numpy.ndarray) and not isinstance(value, numpy.memmap)
 
 
 class _WithoutFolders(DeepDigest):

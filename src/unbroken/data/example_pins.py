@@ -16,7 +16,7 @@ import numpy
 import torch
 
 from unbroken.data.collate_writes import CollateWrites, containers_of
-from unbroken.data.example_hashes import ExampleHash, hash_of_objects
+from unbroken.data.example_hashes import ExampleHash, hash_of_arrays, hash_of_objects
 from unbroken.data.mixture import Mixture
 from unbroken.data.pins import MOST_REMEMBERED, ExampleKind, example_key, is_of_an_example
 from unbroken.errors import JobFailed, Refused
@@ -34,6 +34,8 @@ _MOST_EXAMPLES = 1_000_000
 """Of a larger data set, a fixed sample of about this size is pinned. That takes 250 MB in the coordinator."""
 _OBJECTS = ", by its objects,"
 """Ends the key of an example's second pin, which has the contents of its objects."""
+_ARRAYS = ", by its arrays,"
+"""Likewise, for `ExampleKind.pins_arrays`."""
 _PIN_SEED = "pin"
 _SURVEYED, _SURVEY_SECONDS = 16, 0.1
 
@@ -64,16 +66,16 @@ class ExamplePins:
             self._name_file(path)
         if not key:
             return
-        pin = Pin(hashed.contents, 0)
+        pins = _plain_pins(key, example, hashed, self._kind)
         # To hash an object may change it, as it makes an image decode itself. So `collate` gets one that was not.
         needs_second_load = hashed.has_objects and self._kind.has_steady_objects
-        if not needs_second_load and pin != self._of_run.get(key):
+        if not needs_second_load and not pins.items() <= self._of_run.items():
             may_vary = asks_for_step or self._kind.varies_unseen
             needs_second_load = may_vary or _has_drawn(self._model, "example", position)
         if needs_second_load:
             self._due[key] = order, index, asks_for_step
         else:
-            self._loaded[key] = pin
+            self._loaded |= pins
 
     def note_held_out(self, micro_batch: int, hashed: int) -> None:
         """For `Model.on_held_out`."""
@@ -117,8 +119,8 @@ def has_other_examples(model: Model, step: int, micro_batch: int, pins: Pins) ->
     with new_memory.filled_with(0):
         for index in map(order.example, order.positions(step, micro_batch)):
             if (key := _key_of(model, order, index)) in pins:
-                found = _pins_of(model, order, index, key, ExampleKind(has_steady_objects=key + _OBJECTS in pins))
-                if any(pins[name] != pin for name, pin in found):
+                kind = ExampleKind(has_steady_objects=key + _OBJECTS in pins, pins_arrays=key + _ARRAYS in pins)
+                if any(pins[name] != pin for name, pin in _pins_of(model, order, index, key, kind)):
                     return True
     return False
 
@@ -137,15 +139,17 @@ def survey_examples(
     """Loads a few examples twice. `elsewhere` calls a function in another process, if there may be several."""
     order, end = model.order.unforked(), now() + _SURVEY_SECONDS
     varies_unseen, objects = False, dict[int, int]()
-    is_stored = shares_objects = False
+    is_stored = shares_objects = has_unsteady_arrays = False
     for index in dict.fromkeys(keyed(number) % len(model.job.dataset) for number in range(_SURVEYED)):
         with suppress(JobFailed, Refused):  # The step that uses the example reports that.
             with new_memory.filled_with(0x55):
                 first = ExampleHash(example := _load(model, order, index, _PIN_SEED))
+            arrays = hash_of_arrays(example)
             has_drawn = _has_drawn(model, _PIN_SEED)
             with new_memory.filled_with(0xAA):
                 again = _load(model, order, index, _PIN_SEED if has_drawn else "another")
             is_stored |= model.job.collate is not None and _share_a_container(example, again)
+            has_unsteady_arrays |= hash_of_arrays(again) != arrays
             if not has_drawn:
                 varies_unseen |= ExampleHash(again).contents != first.contents
                 shares_objects |= first.has_objects and _share_an_object(example, again)
@@ -160,7 +164,8 @@ def survey_examples(
         return []
 
     is_steady = not objects or (all(objects.values()) and list(elsewhere(hash_objects_again)) == [*objects.values()])
-    return ExampleKind(varies_unseen, is_steady and not shares_objects, is_stored)
+    has_steady_objects = is_steady and not shares_objects
+    return ExampleKind(varies_unseen, has_steady_objects, is_stored, not (has_steady_objects or has_unsteady_arrays))
 
 
 def _share_a_container(one: object, other: object) -> bool:
@@ -206,9 +211,17 @@ def _pins_of(
     except (JobFailed, Refused):
         return
     hashed = ExampleHash(example)
-    yield key, Pin(hashed.contents, 0)
+    yield from _plain_pins(key, example, hashed, kind).items()
     if hashed.has_objects and kind.has_steady_objects:
         yield key + _OBJECTS, Pin(hash_of_objects(example), 0)
+
+
+def _plain_pins(key: str, example: object, hashed: ExampleHash, kind: ExampleKind) -> Pins:
+    """Those that leave the example as it is."""
+    pins = {key: Pin(hashed.contents, 0)}
+    if kind.pins_arrays and (arrays := hash_of_arrays(example)):
+        pins[key + _ARRAYS] = Pin(arrays, 0)
+    return pins
 
 
 def _load(

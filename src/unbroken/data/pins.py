@@ -43,6 +43,8 @@ class ExampleKind(msgspec.Struct, frozen=True):
     """False if the objects within examples hold what `collate` must drop, such as a time or the whole data set."""
     is_stored: bool = False
     """Whether `collate` gets the data set's own containers, and so may change them."""
+    pins_arrays: bool = False
+    """Whether an example that is an object is pinned by its arrays, since it cannot be as a whole."""
 
 
 class DataPlan(msgspec.Struct, frozen=True):
