@@ -5,8 +5,7 @@ import pytest
 from tests.simulation.arithmetic import Model, Shape
 from tests.simulation.instrumented import InstrumentedTrainer
 from tests.simulation.script import JITTERS, Script, scenario
-from tests.simulation.world import DEADLINE, Violation
-from tests.support.open_bugs import open_bug
+from tests.simulation.world import DEADLINE
 from unbroken import events
 from unbroken.comm.settings import Cadence
 from unbroken.errors import MemoryDamaged
@@ -96,9 +95,7 @@ def test_a_constant_that_changes_on_one_of_several_replicas_restarts_that_worker
     assert evictions(script) == restarted == ["h1-0-0"] * is_a_flip
 
 
-@pytest.mark.parametrize(
-    "are_repeated", [False, pytest.param(True, marks=open_bug("flips-in-repeated-steps-blame-the-job"))]
-)
+@pytest.mark.parametrize("are_repeated", [False, True])
 def test_flips_in_steps_far_apart_do_not_blame_the_job(seed: int, are_repeated: bool) -> None:
     terms = scenario((0, 1, 1, 1, 1), Shape(4, False, 6), LayoutConfig(1, 1), 0.2, steps=2000, cadence=Cadence(1000))
     script = Script(terms, seed)
@@ -108,11 +105,7 @@ def test_flips_in_steps_far_apart_do_not_blame_the_job(seed: int, are_repeated: 
         for worker in list(script.run.workers.values()):
             worker.kill()
         script.until_event(events.Restored)
-    try:
-        for number in range(8):
-            script.until_event(events.Stepped, step=15 * (number + 1))
-            script.run.hosts[1 + number % 4].workers[0].trainer.flip(weights_only=True)
-        script.until_event(events.Stepped, step=135)
-    except Violation as violation:
-        assert violation.check == "failed"
-        pytest.fail(str(violation))
+    for number in range(8):
+        script.until_event(events.Stepped, step=15 * (number + 1))
+        script.run.hosts[1 + number % 4].workers[0].trainer.flip(weights_only=True)
+    script.until_event(events.Stepped, step=135)

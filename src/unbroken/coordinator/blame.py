@@ -285,6 +285,13 @@ class Blame:
                 bars.append((self._bar(scope, kind, step), fault))
         return bars
 
+    def postpone(self, beyond: int, until: int) -> None:
+        """The open faults in results that are dated `beyond` that step get the date `until`, if that is later."""
+        for key, fault in self._faults.items():
+            is_a_result = fault.kind in ("corrupt", "wrong") or fault.call == "garbled"
+            if is_a_result and fault.status == m.OPEN and beyond < fault.step < until:
+                self._faults[key], self._changed = replace(fault, step=until), True
+
     @property
     def has_unwritten(self) -> bool:
         return any(fault.kind == "unwritten" and fault.status == m.OPEN for fault in self._faults.values())

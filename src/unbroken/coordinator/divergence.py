@@ -1,12 +1,15 @@
 """Looks for the machine because of which a recomputed step differs from the history.
 
 The history checks every attempt, so a wrong guess costs only time. The step is tried once more as it was, and then
-without one half of the suspects after another. If it differs whoever is left out, the job or the history is wrong.
+without one half of the suspects after another. Machines that the run cannot spare change places instead.
+
+If every attempt has the same result, the job or the history is wrong. No edit explains results that differ from each
+other, so the run then waits for another machine.
 """
 
 from collections.abc import Callable, Collection, Set
 
-from unbroken.comm.messages import host_of, machine_of
+from unbroken.comm.messages import host_of, machine_of, machines_of
 from unbroken.comm.parties import Party
 
 
@@ -21,17 +24,41 @@ class DivergenceSearch:
         self._left_out: set[str] = set()
         self._likely: set[str] = set()
         """The parties without which the last search ended. The next one begins with those."""
+        self._results: dict[int, set[str]] = {}
+        """By step, how the attempts have differed from the history."""
+        self._has_changed_places = self.wants_other_places = False
+        self._exhausted: set[str] = set()
+        """The hosts that the run had when it could try nothing else."""
 
-    def retries(self, step: int, members: Collection[str], available: Set[str]) -> bool:
-        """The `members` have contradicted the history. Whether another attempt, by the `available` workers, may not."""
+    def retries(self, step: int, result: str, members: Collection[str], available: Set[str], live: Set[str]) -> bool:
+        """The `members` have contradicted the history. Whether another attempt may not, now or with another host.
+
+        The `available` workers are those of the `live` ones that are not left out for other faults.
+        """
         if not self._step:
             self._step, self._party = step, machine_of if len(set(map(machine_of, available))) > 1 else host_of
-            self._untried = set(map(self._party, members))
+            self._untried, self._results = set(map(self._party, members)), {step: {result}}
+            self._has_changed_places = False
             return True
         self._step = max(self._step, step)
+        self._results.setdefault(step, set()).add(result)
         self._left_out = self._half(self._untried & self._likely, available) or self._half(self._untried, available)
         self._untried -= self._left_out
-        return bool(self._left_out)
+        self.wants_other_places = False
+        if self._left_out or len(set(map(machine_of, live))) == 1:
+            return bool(self._left_out)
+        if len(self._results[step]) > 1:
+            self._exhausted = set(map(host_of, live))
+            return True
+        self.wants_other_places = bool(self._untried) and not self._has_changed_places
+        self._has_changed_places = True
+        return self.wants_other_places
+
+    def waits_for_a_host(self, live: Collection[str]) -> tuple[str, ...]:
+        """The machines among which the search has failed, unless a host has been started since."""
+        if not self._exhausted.issuperset(map(host_of, live)):
+            self._exhausted = set()
+        return machines_of(live) if self._exhausted else ()
 
     def left_out(self, workers: Set[str]) -> set[str]:
         """Those of the `workers` that the next attempt does without."""
@@ -43,6 +70,7 @@ class DivergenceSearch:
         if not 0 < self._step <= step:
             return None
         left_out, self._left_out, self._step = self._left_out, set(), 0
+        self.wants_other_places = False
         self._likely = left_out or self._likely
         return min(self._of(left_out, idle), default=None) if len(left_out) == 1 else None
 

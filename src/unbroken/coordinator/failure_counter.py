@@ -96,8 +96,9 @@ class FailureCounter:
         return True
 
     def corruption(self, latest: m.Fault, step: int) -> str | None:
-        """Returns the error message if there have been too many corruptions since `step`, the furthest reached."""
+        """Returns the error message if too many corruptions are open. `step` is the furthest reached."""
         alike = [f for f in self._blame.faults if f.kind in ("corrupt", "wrong") and f.step >= latest.step]
+        alike = [fault for fault in alike if fault.status == m.OPEN]
         return describe_corruption(alike, step + 1) if self.blames_job(alike, _LIMIT + 1) else None
 
     def keep_differing(self, live: Collection[str]) -> bool:

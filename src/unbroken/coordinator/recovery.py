@@ -33,7 +33,7 @@ from unbroken.coordinator.membership import Membership
 from unbroken.coordinator.repair import RepairPlan, plan_repair
 from unbroken.coordinator.restore import Restore
 from unbroken.coordinator.round import Round
-from unbroken.coordinator.second_opinions import SecondOpinions, Wanted, new_opinions, rerouted, swapped
+from unbroken.coordinator.second_opinions import SecondOpinions, Wanted, first_owners, new_opinions, rerouted, swapped
 from unbroken.coordinator.stalls import Stalls
 from unbroken.coordinator.step_log import StepLog
 from unbroken.coordinator.ties import Culprits, Results, Risk, Ties, summarise
@@ -56,6 +56,7 @@ _HASTY_ATTEMPTS = 3
 _SWAPS = 8
 """At most so many workers change places to get a witness. If there are more, the job is more likely at fault."""
 _TRUST_ONE_HOST = " To trust one host alone, resume with --from-save."
+_ADD_A_MACHINE = "Add a host on another machine, or mend the faulty one and restart its host."
 _DIVERGED = "a recomputed step that matched the history only without it"
 _SYMPTOMS = {"hung": "a timeout in ", "crashed": "a crash in "}
 
@@ -143,11 +144,18 @@ class Recovery:
         self.opinions: SecondOpinions | None = None
         """About a step that is to be skipped, if no checker could confirm that."""
         self._may_repair = True
+        self._position = config.profile.steps
+        """The step that was last decided or laid out from, once there is one."""
         self._search, self._diverged_in = DivergenceSearch(self._suffice), 0
         self._profile, self._membership, self._balancer = config.profile, membership, balancer
         self._log, self._out, self._deadline, self._coordinator = log, out, config.deadline, config.process.host
         self._dead_slots: set[str] = set()
         """Those whose workers will not be back. Their host may say so before their connections close."""
+
+    @property
+    def _next_step(self) -> int:
+        """The step that is being computed. After a restore, it is before the furthest one that the run has reached."""
+        return min(self._log.progress, self._position) + 1
 
     def forbid_repair(self) -> None:
         """The interrupted step starts over in the next layout, and keeps none of its finished passes."""
@@ -263,7 +271,7 @@ class Recovery:
         self.failure = None
         self.forbid_repair()
         # Only votes on the step after it show that an update went well. A successor may not have reported a step yet.
-        step = max([self._log.progress + 1, *(claim.step for claim in culprits.values() if claim)]) + 1
+        step = max([self._next_step, *(claim.step for claim in culprits.values() if claim)]) + 1
         hosts = {m.host_of(worker): worker for worker in [*culprits, *self._membership.live] if worker}.values()
         first = next(filter(None, culprits.values()), None)
         computed = summarise(results(first.step, first.of)) if first else ()
@@ -290,7 +298,7 @@ class Recovery:
         """
         everyone = self._membership.live.keys() - self._membership.leaving
         available = everyone - self.blame.avoided(everyone, self._suffice)
-        if not self._search.retries(step, current.members, available):
+        if not self._search.retries(step, error.difference, current.members, available, everyone):
             return False
         self._diverged_in = current.generation
         self.forbid_repair()
@@ -302,7 +310,7 @@ class Recovery:
         self.failure = None
         self.forbid_repair()
         for worker in sorted(ends):
-            self.blame.note(m.Fault(worker, "lost", self._log.progress + 1, generation, "garbled", what))
+            self.blame.note(m.Fault(worker, "lost", self._next_step, generation, "garbled", what))
         return attempts(self._garblings()) <= _GARBLED_ATTEMPTS and self._is_replaceable((m.SLOT, m.slot_of(min(ends))))
 
     def _garblings(self) -> list[m.Fault]:
@@ -364,7 +372,7 @@ class Recovery:
     def completed(self, step: int, placed: Set[str]) -> None:
         """Only now that a step has completed without them is it known that faults were the hosts', not the job's."""
         self.loops.stepped(step)
-        self.opinions = None
+        self.opinions, self._position = None, step
         if culprit := self._search.completed(step, self._membership.live.keys() - placed):
             self.blame.note(m.Fault(culprit, "corrupt", step, self._diverged_in, summary=_DIVERGED))
         told: set[str] = set()
@@ -430,10 +438,17 @@ class Recovery:
         avoided: Container[str] = (),
     ) -> tuple[Layout, m.Repair | None] | None:
         """The layout that follows a quiesce. None if a worker that needs a witness would have to train without one."""
+        self._position = state.step
+        # A fault that has cost steps is over only once the run has regained them, or a faulty job would never end.
+        self.blame.postpone(beyond=state.step + 2, until=self._log.progress + 2)
         ties, live = self.ties, self._membership.live
+        if machines := self._search.waits_for_a_host(live):
+            what = f"Attempts on {' and '.join(machines)} differ from the history and from each other"
+            self._out.warn("left out", f"{what}, so the run pauses. {_ADD_A_MACHINE}")
+            return None
         if (ties.lack_a_third_machine() or ties.point_to_machines()) and self.failures.keep_differing(live):
             names = " and ".join(sorted(set(map(m.machine_of, live))))
-            how = f"Add a host on another machine, or mend the faulty one and restart its host.{_TRUST_ONE_HOST}"
+            how = _ADD_A_MACHINE + _TRUST_ONE_HOST
             self._out.warn("left out", f"The results of {names} keep differing, so the run pauses. {how}")
             return None
         risk, lone, first = partial(self._risk, ties, state.step + 1), set[str](), None
@@ -467,6 +482,9 @@ class Recovery:
             layout, repair = self._for_second_opinions(layout, wanted, reports, state, risk), None
             if not new_opinions(layout, wanted) and non_finite.awaits_another_machine(set(), self._membership):
                 return None
+        if self._search.wants_other_places and (last := self._balancer.layout):
+            wanted = {(0, layer): {m.machine_of(worker)} for layer, worker in first_owners(last).items()}
+            layout, repair = self._for_second_opinions(layout, wanted, reports, state, risk), None
         self.blame.lacks_witness(sorted((lone | alone).difference(layout.workers)), state.step)
         return self._witnessed(layout), repair
 

@@ -105,6 +105,12 @@ def rerouted(layout: Layout, wanted: Wanted, workers: Collection[str], allows: C
     return layout
 
 
+def first_owners(layout: Layout) -> dict[int, str]:
+    """By layer, the worker that runs the first micro-batch."""
+    routes = layout.routes()
+    return {layer: routes[index][0] for index, chunk in enumerate(layout.chunks) for layer in chunk.layers}
+
+
 def swapped(layout: Layout, one: str, other: str) -> Layout:
     places = {one: other, other: one}
     dp_groups = tuple(tuple(places.get(w, w) for w in group) for group in layout.dp_groups)

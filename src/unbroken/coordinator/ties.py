@@ -29,6 +29,9 @@ Culprits = Mapping[str, m.DisputedResult | None]
 _Earlier = Mapping[str, Sequence[tuple[str, str]]]
 """By layer state, the workers that have computed it in the failed attempts at a step, each with its value."""
 
+_UNSTEADY_MACHINES = 3
+"""If so many machines cannot repeat their own result, and none can, the job is taken to be the cause."""
+
 
 class Risk(NamedTuple):
     """What is wrong with a layout for the next step, the worst first. Each field names the workers concerned."""
@@ -147,6 +150,15 @@ class _Dispute:
         was_repeated = any(attempts(faults) > 1 for faults in had.values())
         return was_repeated or self.right is not None or self.about.of == "sum"
 
+    def blames_the_job(self) -> bool:
+        """Whether more machines have contradicted themselves than are likely to be faulty, or all that there are."""
+        values: dict[str, set[str]] = defaultdict(set)
+        for fault, claim in self.claims.items():
+            values[m.machine_of(fault.worker)].add(claim.value)
+        unsteady = sum(len(own) > 1 for own in values.values())
+        machines = values.keys() | set(map(m.machine_of, self._live))
+        return not self.clears_the_job() and unsteady >= min(len(machines), _UNSTEADY_MACHINES)
+
     def _count(self, parties: Set[str]) -> int:
         """How many of these are known to be different. Hosts on one machine are if they have run at the same time."""
         if self.party is not m.host_of:
@@ -225,10 +237,13 @@ class Ties:
         return max((len(one.parties(self._live)) for one in self._disputes if one.right is None), default=2) < 2
 
     def point_to_machines(self) -> bool:
-        """Whether machines differ in a way that a job which is not deterministic cannot explain."""
-        tried = [one for one in self._disputes if one.clears_the_job() or attempts(one.claims) > 1]
-        tried = [one for one in tried if one.party is m.machine_of or one.right is None]  # Not a lone outvoted worker.
-        return bool(tried) and all(one.party is m.machine_of and one.clears_the_job() for one in tried)
+        """Whether machines differ, and nothing shows yet that a job which is not deterministic is the cause."""
+        between = [one for one in self._disputes if one.party is m.machine_of]
+        # A lone outvoted worker says nothing either way. Nor does one tie within a machine.
+        within = (one for one in self._disputes if one not in between and one.right is None)
+        if any(one.clears_the_job() or attempts(one.claims) > 1 for one in within):
+            return False
+        return bool(between) and not any(one.blames_the_job() for one in between)
 
     def lack_a_third_machine(self) -> bool:
         """Whether the only two machines are in dispute, and a third is likely to settle that.
