@@ -400,6 +400,8 @@ class Assign(_Message, frozen=True):
     """The `--site` of each worker that has one."""
     emptied: tuple[str, ...] = ()
     """The workers of the last layout that have dropped their state. Their calls of `after_update` do not count."""
+    third_parties: dict[str, str] = {}
+    """The addresses of workers on machines that the layout lacks. They decide a spot check between two that it has."""
 
 
 class Learner(msgspec.Struct, frozen=True):

@@ -30,6 +30,10 @@ class SpotCheck(msgspec.Struct, frozen=True, tag=True):
     layer: int | None = None
     seconds: float = 0.0
     """For an early sample, its layer and the profile's time for that. They choose the checker."""
+    answer_to: str = ""
+    """For a check on another host, the address of `worker`."""
+    breaks_a_tie: bool = False
+    """Whether another host has already got other results than `worker`."""
 
     @property
     def due(self) -> int:

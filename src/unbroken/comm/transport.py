@@ -103,7 +103,17 @@ class _Parcel(msgspec.Struct, tag=True, array_like=True):
     data: bytes
 
 
-_Head = _Ping | _Piece | _Parcel
+class _Letter(msgspec.Struct, tag=True, array_like=True):
+    """The header of a message for a subscriber that, like a parcel, belongs to no generation. It has one frame."""
+
+    sender: str
+    receiver: str
+    key: Key
+    forms: frames.Forms
+    note: bytes
+
+
+_Head = _Ping | _Piece | _Parcel | _Letter
 
 
 @dataclass(frozen=True)
@@ -331,6 +341,13 @@ class Transport:
             self._connect(peer, address)
             self._connections.send(peer, Record(encode(_Parcel(self.me, peer, data))))
 
+    def send_letter(self, peer: str, address: str, key: Key, tensors: Tensors = (), note: bytes = b"") -> None:
+        """Reaches a subscriber in any generation, or with no place in a layout. Nobody is told if it is lost."""
+        forms, data = frames.pack(tensors)
+        with self._lock:
+            self._connect(peer, address)
+            self._connections.send(peer, Record(encode(_Letter(self.me, peer, key, forms, note)), *data))
+
     # For the network thread.
 
     @property
@@ -456,6 +473,8 @@ class Transport:
             if isinstance(head := self._decode(header), _Parcel):
                 self._heard[head.sender] = self._now
                 self.take_parcel(head.sender, head.data)
+            elif isinstance(head, _Letter):
+                self._tell_subscriber(head, head.forms, [frame] if len(frame) else [])
             elif head:
                 self._handle(head, [frame])
                 self._handle_early(head.sender)
@@ -502,12 +521,16 @@ class Transport:
             self._pieces.setdefault(sender, []).extend(filter(len, data))
             if (forms := head.forms) is not None:
                 whole, note = self._pieces.pop(sender), head.note
-                if take := self._subscribers.get(next(iter(head.key), "")):
-                    with suppress(frames.Malformed):
-                        take(head.generation, sender, head.key, Message(frames.unpack(forms, whole, _CPU), note))
-                else:
+                if not self._tell_subscriber(head, forms, whole):
                     unpack = partial(self._gpu.unpack, head.generation, sender) if self._gpu else frames.unpack
                     self._deliver(head.generation, head.key, lambda on: Message(unpack(forms, whole, on), note))
+
+    def _tell_subscriber(self, head: _Piece | _Letter, forms: frames.Forms, data: list[Any]) -> bool:
+        """False if the message has none."""
+        if take := self._subscribers.get(next(iter(head.key), "")):
+            with suppress(frames.Malformed):
+                take(self.generation, head.sender, head.key, Message(frames.unpack(forms, data, _CPU), head.note))
+        return take is not None
 
     def _deliver(self, generation: int, key: Key, message: Callable[[torch.device], Message]) -> None:
         with self._lock:

@@ -674,6 +674,7 @@ class CommitProtocol:
             absent=self.membership.absent(),
             emptied=tuple(w for w in earlier_workers if w in reports and not reports[w].state_hashes.digests),
             open_checks=self.open_checks.current(),
+            third_parties=self.recovery.third_parties(layout),
             blame=self.recovery.blame.record(self.out.wall),
         )
         return self.round.start(command, Phase.LOADING)

@@ -517,6 +517,15 @@ class Recovery:
         live = self._membership.live
         return add_witnesses(layout, self._costs, live, set(map(m.machine_of, self.blame.in_dispute(live))))
 
+    def third_parties(self, layout: Layout) -> dict[str, str]:
+        """For `Assign.third_parties`. A layout of three machines needs none."""
+        placed, live = set(map(m.machine_of, layout.workers)), self._membership.live
+        if len(placed) > 2:
+            return {}
+        spares = {worker for worker in live if m.machine_of(worker) not in placed} - self._membership.suspected
+        by_machine = {m.machine_of(worker): worker for worker in sorted(spares - self.blame.doubted(spares))}
+        return {worker: live[worker].peer.address for worker in islice(by_machine.values(), 2)}
+
     def wants_other_pairs(self, step: int) -> bool:
         """Whether `step` is in dispute, and the layout in force would not settle it."""
         if self._profile.skips_nonfinite and (self.blame.first_nan(step) or self.opinions):

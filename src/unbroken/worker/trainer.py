@@ -324,6 +324,7 @@ class Trainer:
             kept=held.step == command.step and held.digests.items() <= command.digests.items()
         )
         self._prepared, self.spot_checks.checks_all = None, command.checks_all
+        self.spot_checks.third_parties = command.third_parties
         if replica.attempt and command.repair and transport.me in command.repair.resuming:
             replica.attempt.generation = generation
         else:
