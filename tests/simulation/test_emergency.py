@@ -118,7 +118,6 @@ def test_an_update_of_two_machines_counts_only_with_the_hashes_of_both(
     assert _stop(script) == [4] and script.run.storage.files.list(folder(5))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/tie-drops-the-earlier-step.md")
 def test_a_stop_just_after_a_tie_that_the_coordinator_has_seen_saves_the_step_before(seed: int) -> None:
     script = _training(seed, (1, 1), 1)
     script.declare("miscompute")
@@ -126,6 +125,20 @@ def test_a_stop_just_after_a_tie_that_the_coordinator_has_seen_saves_the_step_be
     worker.trainer.after_update = lambda: worker.trainer.spoil_update(1)
     script.until(script.evicted)
     assert _stop(script)[:1] == [4]
+
+
+@pytest.mark.parametrize("stages", [1, 2])
+@pytest.mark.parametrize("regained", [0, 1, 2])
+def test_so_does_one_while_the_steps_before_the_tie_are_computed_again(seed: int, stages: int, regained: int) -> None:
+    script = _training(seed, (1, 1) * stages, stages)
+    script.declare("miscompute")
+    worker, _ = script.dp_groups()[0]
+    worker.trainer.miscomputes = True
+    script.until(script.evicted)
+    script.until_event(events.Restored)
+    if regained:
+        script.until_event(events.Stepped, step=regained)
+    assert _stop(script)[-1:] == [4]
 
 
 @pytest.mark.parametrize("has_a_copy", [True, False])

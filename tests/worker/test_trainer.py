@@ -285,6 +285,19 @@ def test_a_step_back_builds_layers_with_unchecked_attributes_anew(trainer: Train
     assert (replica.model.layers[0] is layer) == (not unchecked)
 
 
+def test_a_dropped_state_s_copy_can_be_loaded_for_a_stop(trainer: Trainer) -> None:
+    decision = decide(trainer, 1)
+    trainer.perform(Apply(decision.voted_seq, decision))
+    vote = trainer.perform(Compute(seq := m.SequenceNumber(1, 3), rescale=False)).vote
+    result = combine_step_stats(2, [vote.stats], None) if vote else None
+    assert result
+    trainer.perform(Apply(seq, m.Decision(seq, result, 0.0)))
+    dropped = trainer.perform(Stop(m.SequenceNumber(2, 0), discard=True))
+    assert not dropped.state_hashes.digests and dropped.ahead == after_one_step()
+    regained = trainer.perform(Undo(m.SequenceNumber(3, 0), 2))
+    assert (regained.state_hashes, regained.ahead, regained.problem) == (after_one_step(), None, None)
+
+
 def test_a_head_start_takes_on_the_checks_of_its_layout(trainer: Trainer) -> None:
     seq, addresses = quiesce(trainer, 2), {ME: trainer.transport.address}
     forecast = m.Assign(seq, m.RecentHistory(), LAYOUT, addresses, 0, {}, (), checks_all=True)

@@ -325,7 +325,7 @@ class Quiesce(_Message, frozen=True, omit_defaults=True):
     """Starts a checkpoint that needs no layout. By layer state, who shares its writing."""
     blame: BlameRecord = BlameRecord()
     undo: int = 0
-    """If not 0, a worker that has made this step's update goes back to its copy of the state before."""
+    """If not 0, a worker that has a copy of the state before this step's update loads that."""
     forecast: "Assign | None" = None
     """A promise that the next command is this `Assign`, but with the hashes, or else another `Quiesce`.
 
@@ -707,6 +707,8 @@ class Inventory(_Message, frozen=True, omit_defaults=True):
     """`Assign.absent` of that `layout`."""
     can_undo: bool = False
     """Whether it has a copy of its state from before the last update."""
+    ahead: StateHashes | None = None
+    """Those of a copy that it has kept since the run went back to a checkpoint, if that is of a later step."""
     speed: int = 0
     """Its last entry in an earlier coordinator's `Work.speeds`, or 0."""
 

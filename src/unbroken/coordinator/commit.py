@@ -451,6 +451,8 @@ class CommitProtocol:
         to_judge = None if unconfirmed and self.laid_out is None else held
         if not self.referee.accepts_quiesce(self._dissenters(agreement), to_judge, self.state):
             self.quiesce()
+        elif self.stop.is_asked and self.stop.ends_training() and (step := self.referee.step_to_regain(held)):
+            self.quiesce(undo=step + 1)
         elif held and unconfirmed:
             self._give_up(held, unconfirmed)
         elif held is None and (step := self.referee.half_undone(self.state)):

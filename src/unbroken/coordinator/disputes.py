@@ -133,6 +133,19 @@ class Referee:
         step = max((hashes[worker].step for worker, one in self.round.inventories().items() if one.can_undo), default=0)
         return step if step > agreed.step and not self.log.recorded_step(step) and self.can_undo(step) else 0
 
+    def step_to_regain(self, held: m.StateHashes | None) -> int:
+        """For a stop: the latest reported step after the `held` one of which the members have a whole copy, or 0."""
+        inventories, hashes = self.round.inventories(), self.round.state_hashes()
+        copies = [one.ahead for one in inventories.values() if one.ahead]
+        for step in sorted({copy.step for copy in copies}, reverse=True):
+            names = {name for own in (*copies, *hashes.values()) if own.step == step for name in own.digests}
+            for worker, own in hashes.items():
+                names.update(own.digests if own.step == step + 1 and inventories[worker].can_undo else ())
+            is_later = step > (held.step if held else self.log.saved)
+            if is_later and self.log.recorded_step(step) and names.issuperset(self.profile.layer_states()):
+                return step
+        return 0
+
     def undo(self, step: int, unconfirmed: tuple[str, ...] = ()) -> None:
         """The next quiesce must carry the order. As in `drop_unconfirmed`, nobody is blamed."""
         inventories = self.round.inventories()

@@ -29,7 +29,7 @@ class Apply(Task):
 
 @dataclass(frozen=True, eq=False)
 class Undo(Task):
-    """Go back to the state from before the update of `step`, if that was the last and the worker has a copy."""
+    """Go back to the state from before the update of `step`, if the worker has a copy of it."""
 
     step: int
 
@@ -117,6 +117,7 @@ class Outcome:
     logged_updates: tuple[tuple[int, str], ...] = ()
     """The entries of the update log."""
     can_undo: bool = False
+    ahead: m.StateHashes | None = None
 
 
 @dataclass(frozen=True)
@@ -335,6 +336,7 @@ class WorkerProtocol:
             witnesses=self._witnesses if self._unconfirmed else {},
             unvetted=not self._is_vetted,
             can_undo=outcome.can_undo,
+            ahead=outcome.ahead,
             speed=0 if known else self._speed,
         )
 

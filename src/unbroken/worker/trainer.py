@@ -138,7 +138,8 @@ class Trainer:
                 )
         progress = replica.attempt.progress() if replica.attempt and isinstance(task, Stop) else None
         logged, can_undo = tuple(replica.update_log.updates), self.earlier_state.precedes(replica.state_hashes)
-        return Outcome(replica.state_hashes, vote, problem, progress, logged, can_undo)
+        ahead = self.earlier_state.ahead_of(replica.state_hashes)
+        return Outcome(replica.state_hashes, vote, problem, progress, logged, can_undo, ahead)
 
     def _may_wait_for_files(self, error: OSError) -> bool:
         if error.errno not in OUT_OF_FILES:
@@ -158,6 +159,8 @@ class Trainer:
                 self._apply(task.decision)
             case Undo() if task.step == self.replica.state_hashes.step:
                 self._undo()
+            case Undo():
+                self._regain(task.step - 1)
             case SnapshotWithoutLayout():
                 self._snapshot_without_layout(task)
                 self.replica.verify()
@@ -241,6 +244,12 @@ class Trainer:
         """The last update does not count, since no replica is left to confirm it."""
         if self.earlier_state.precedes(self.replica.state_hashes):
             self._go_back()
+
+    def _regain(self, step: int) -> None:
+        """The run stops before it has computed `step` again."""
+        if (ahead := self.earlier_state.ahead_of(self.replica.state_hashes)) and ahead.step == step:
+            self.earlier_state.take_back()
+            self._go_back(rebuilds=True)
 
     def _undo_failed_update(self, before: m.StateHashes) -> None:
         """So that the step before can be saved, or tried again without a restore. The caller reports the error."""
@@ -335,6 +344,8 @@ class Trainer:
             senders = (transfer.sender for transfer in command.transfers)
             asked = {*command.layout.workers, *senders}.difference(command.emptied)
             replica.report_update(command.addresses.keys() - command.emptied, asked)
+        if command.step < held.step:
+            self.earlier_state.set_aside()
         self.earlier_state.release_memory()
         loader = LayoutLoader(command, replica, transport, self.settings.memory)
         if held.step != command.step or held.digests.keys() != set(replica.profile.layer_states(loader.layers)):
@@ -413,5 +424,6 @@ class Trainer:
 
     def _drop_state(self) -> None:
         self._forget_the_last_update()
+        self.earlier_state.set_aside()
         self.earlier_state.drop()
         self.replica.clear()
