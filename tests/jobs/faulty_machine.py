@@ -3,6 +3,7 @@
 import os
 import posix
 import sys
+import time
 from typing import Any
 
 import psutil
@@ -18,6 +19,7 @@ from unbroken.numerics.step import Step
 
 WIDTH, BATCH, START = 8, 8, 230
 FAULT = posix.environ.get(b"FAULT", b"").decode()  # A run would pin `os.environ`.
+DIES_IN = int(posix.environ.get(b"DIES_IN", b"0"))
 
 
 class Rows:
@@ -79,8 +81,19 @@ def faulty_step(step: Step, model: Any, buckets: Any, number: int, *rest: Any, *
     accumulator.checksum_of_gradient = lambda weight, g, *rest: checksum_of_gradient(weight, g * factor, *rest)
 
 
+def dying_step(step: Step, model: Any, buckets: Any, number: int, *rest: Any, **options: Any) -> None:
+    """The host's agent dies, and its workers with it. The pause lets the hashes of the last update get out."""
+    if number == DIES_IN and (process := psutil.Process()).name() == "ub-worker":
+        time.sleep(2)
+        next(one for one in process.parents() if "join" in one.cmdline()).kill()
+        process.kill()
+    begin_step(step, model, buckets, number, *rest, **options)
+
+
 if FAULT == "rounding":
     begin_step, Step.__init__ = Step.__init__, faulty_step
+elif FAULT and DIES_IN:
+    begin_step, Step.__init__ = Step.__init__, dying_step
 if FAULT in ("update", "one update"):
     sys.modules["torch.optim.adam"].adam = faulty_adam
 

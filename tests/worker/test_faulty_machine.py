@@ -77,6 +77,26 @@ def test_no_step_counts_in_which_a_host_gets_every_pass_wrong(tmp_path: Path) ->
     assert max(sound.bits()) == 229 and "at step 230" in failure["message"]
 
 
+def test_a_machine_that_gets_every_pass_wrong_does_not_escape_by_leaving(tmp_path: Path) -> None:
+    """It dies in step 235, and no layer of this job is due on another host from step 225 to 253."""
+    if subprocess.call([*on_machine("trial"), "true"]):
+        pytest.skip("Host names of their own need root.")
+    with EtcdCluster(tmp_path / "etcd", size=1) as etcd, ExitStack() as stack:
+
+        def join(machine: str, fault: str = "") -> Command:
+            flags = "--dir", tmp_path / "run", "--etcd", etcd.endpoints, "--json", "--stages", 2, "--save-every", 10
+            env = {"UNBROKEN_TOKEN": "the secret of a test", "FAULT": fault, "DIES_IN": "235"}
+            return stack.enter_context(Command("join", JOB, *flags, env=env, prefix=on_machine(machine)))
+
+        faulty, sound = join("faulty", "gradient"), join("sound")
+        faulty.wait(None)
+        assert max(sound.bits()) == 234
+        join("other")
+        (failure,) = sound.wait(1).all("failed")
+    assert "on host faulty" in failure["message"] and "at step 234" in failure["message"]
+    assert failure["in_doubt"][0] < 230
+
+
 def test_a_witness_notices_the_first_wrong_update_of_a_stage_on_one_machine(tmp_path: Path) -> None:
     if subprocess.call([*on_machine("trial"), "true"]):
         pytest.skip("Host names of their own need root.")

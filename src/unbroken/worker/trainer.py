@@ -4,6 +4,7 @@ from collections import deque
 from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, nullcontext, suppress
 from dataclasses import dataclass
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -333,7 +334,6 @@ class Trainer:
             kept=held.step == command.step and held.digests.items() <= command.digests.items()
         )
         self._prepared, self.spot_checks.checks_all = None, command.checks_all
-        self.spot_checks.third_parties = command.third_parties
         if replica.attempt and command.repair and transport.me in command.repair.resuming:
             replica.attempt.generation = generation
         else:
@@ -344,6 +344,7 @@ class Trainer:
             senders = (transfer.sender for transfer in command.transfers)
             asked = {*command.layout.workers, *senders}.difference(command.emptied)
             replica.report_update(command.addresses.keys() - command.emptied, asked)
+        self.spot_checks.lay_out(command, partial(self.earlier_state.weights_of, replica))
         if command.step < held.step:
             self.earlier_state.set_aside()
         self.earlier_state.release_memory()
@@ -358,6 +359,7 @@ class Trainer:
         if held.step == forecast.step and held.digests:  # Otherwise the update has failed.
             self.replica.attempt, command = None, replace(forecast, digests=held.digests)
             self.spot_checks.checks_all = forecast.checks_all
+            self.spot_checks.lay_out(command, partial(self.earlier_state.weights_of, self.replica))
             self._take_place(command, LayoutLoader(command, self.replica, self.transport, self.settings.memory))
 
     def _take_place(self, command: m.Assign, loader: LayoutLoader) -> None:
