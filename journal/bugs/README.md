@@ -467,7 +467,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
-| [After a restore, a few unrelated flipped bits end a sound run](flips-in-repeated-steps-blame-the-job.md) | **open** |
+| [After a restore, a few unrelated flipped bits end a sound run](flips-in-repeated-steps-blame-the-job.md) | fixed |
 | [A plan for many unequal hosts takes so long that every coordinator is replaced](planning-deposes-every-coordinator.md) | fixed |
 | [In a split of a large run, the sides depose each other again and again](split-halves-depose-each-other.md) | **open** |
 | [Without repairs, a host's short stalls keep a long step from ever ending](hiccups-discard-every-long-step.md) | fixed |
@@ -475,7 +475,8 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [One flipped bit hung `--checks all`, evicted a sound learner, or was reported twice](flips-are-blamed-twice-or-hang.md) | fixed |
 | [A stop beside a frozen host is not recorded as a stop](stop-beside-a-frozen-host-looks-dead.md) | fixed |
 | [A job whose `optimizer` led to `sys.modules` never started](optimizer-that-uses-sys-hangs-the-start.md) | fixed |
-| [Two hosts with wrong results can end a sound job](two-wrong-hosts-end-a-sound-job.md) | **open** |
+| [Two hosts with wrong results can end a sound job](two-wrong-hosts-end-a-sound-job.md) | fixed |
+| [A new layout keeps the third machine from deciding a spot check](tie-of-a-spot-check-ends-with-its-layout.md) | fixed |
 | [After thirty attempts that all differ, no sound host ends the pause](thirty-ties-pause-for-good.md) | fixed |
 | [A host aborted after its run had finished](host-aborts-as-it-exits.md) | fixed |
 | [The ledger and the notes took floats that are not finite](ledger-takes-an-infinite-float.md) | fixed |

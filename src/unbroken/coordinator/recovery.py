@@ -442,8 +442,8 @@ class Recovery:
         # A fault that has cost steps is over only once the run has regained them, or a faulty job would never end.
         self.blame.postpone(beyond=state.step + 2, until=self._log.progress + 2)
         ties, live = self.ties, self._membership.live
-        if machines := self._search.waits_for_a_host(live):
-            what = f"Attempts on {' and '.join(machines)} differ from the history and from each other"
+        if suspects := self._search.waits_for_a_host(live):
+            what = f"Attempts on {' and '.join(suspects)} differ from the history and from each other"
             self._out.warn("left out", f"{what}, so the run pauses. {_ADD_A_MACHINE}")
             return None
         if (ties.lack_a_third_machine() or ties.point_to_machines()) and self.failures.keep_differing(live):
