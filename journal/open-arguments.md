@@ -10,7 +10,7 @@ These are the cases that the project admitted at e10640cc. Three more are fixed:
 | case | verdict |
 |---|---|
 | [A stop in a long update](bugs/stop-in-a-long-update-saves-nothing.md) | Fixed by a copy before every update, given [room in `TMPDIR` or in memory](bugs/long-update-without-room-in-tmpdir.md). **Left** for a worker with neither: a checkpoint before every update. |
-| [A wrong replica in an emergency checkpoint](bugs/gaps-in-emergency-checkpoints.md) | Fixed: after a tie, the step before is saved. **Left,** for [a tie that the coordinator has seen](bugs/tie-drops-the-earlier-step.md): load that copy in place of a checkpoint. |
+| [A wrong replica in an emergency checkpoint](bugs/gaps-in-emergency-checkpoints.md) | Fixed: after a tie, the step before is saved. So it is for [a tie that the coordinator has seen](bugs/tie-drops-the-earlier-step.md). |
 | [A frozen cluster and a starting host](bugs/frozen-cluster-loses-the-run.md) | Stands. Any wait has an end, and a freeze can outlast it. |
 | [A first host without its mount](bugs/late-mount-and-an-emptied-etcd.md) | Stands. Both proposed rules refuse sound clusters. |
 | [Everything that knew of a checkpoint is lost](what-remains.md#proofs) | Stands. |

@@ -35,7 +35,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A refusal in an update lost all unsaved steps](failed-update-drops-the-step-before.md) | fixed |
 | [One lost host cost a restore while the cuts changed](holder-drops-a-layer-before-it-has-moved.md) | fixed |
 | [A shard with a flipped bit was reported as saved](flip-in-a-waiting-shard-is-saved.md) | fixed |
-| [A stop just after a tie saves nothing, if the coordinator has seen the tie](tie-drops-the-earlier-step.md) | **open** |
+| [A stop just after a tie saves nothing, if the coordinator has seen the tie](tie-drops-the-earlier-step.md) | fixed |
 | [Without room in `TMPDIR` or in memory, a stop in a long update saves nothing](long-update-without-room-in-tmpdir.md) | **open** |
 | [A `--retract` to a damaged checkpoint was no longer taken back](failed-retract-is-not-taken-back.md) | fixed |
 | [A restart of the coordinator's host cost frozen workers their unsaved steps](restart-displaces-evicted-holders.md) | fixed |
