@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Collection
 from itertools import product
+from typing import Any
 
 import pytest
 
@@ -74,14 +75,14 @@ def test_the_last_call_for_a_step_has_the_agreed_weights_although_its_replica_is
     def report_update(model: arithmetic.Model, step: int, names: Collection[str]) -> None:
         shown.update({(step, name): model.layer_states[name].digests() for name in names})
 
-    def apply(replica: Replica, step: arithmetic.Step, result: StepResult) -> None:
+    def apply(replica: Replica, step: arithmetic.Step, result: StepResult, *rest: Any) -> None:
         if replica is first.trainer.replica and step.number == 5 and not struck:
             struck.append(first)
             if fault == "a flipped bit":
                 first.trainer.flip()
             else:
                 first.trainer.miscomputes = True
-        real(replica, step, result)
+        real(replica, step, result, *rest)
 
     shown, struck, real = dict[tuple[int, str], object](), [], Replica.apply
     monkeypatch.setattr(arithmetic.Model, "report_update", report_update)

@@ -65,7 +65,7 @@ def _replica(job: Job) -> Replica:
     return replica
 
 
-def _vote(replica: Replica, has_own_totals: bool = False) -> Callable[[], Step]:
+def _vote(replica: Replica, has_own_totals: bool = False, is_alone: bool = False) -> Callable[[], Step]:
     """Computes a step as far as `train_step` does before its vote. The result applies it."""
     model, layers = replica.model, range(len(replica.model.layers))
     bucket = Bucket(list(model.layer_states.values()), 1, model.device, has_own_totals)
@@ -77,7 +77,7 @@ def _vote(replica: Replica, has_own_totals: bool = False) -> Callable[[], Step]:
         if result := combine_step_stats(step.number, [step.stats()], model.job.clip_norm):
             break
     replica.verify(leaving_out=model.hidden_from_passes())
-    return lambda: replica.apply(step, result) or step
+    return lambda: replica.apply(step, result, list(model.layer_states) * is_alone, 1 << 30) or step
 
 
 @pytest.mark.parametrize("has_own_totals", [False, True])
@@ -98,6 +98,37 @@ def test_the_bits_are_the_reference_s(optimizer: Callable[..., Any], swept: int,
         step = _vote(replica, has_own_totals)()
         assert replica.state_hashes.digests == plain.digests() == replica.model.digests()
     assert step.number == 4 and len(step._sweeps) == swept
+
+
+@pytest.mark.parametrize(
+    "optimizer",
+    [
+        _FUSED,
+        partial(torch.optim.Adam, weight_decay=0.1, maximize=True),
+        partial(torch.optim.SGD, momentum=0.9, nesterov=True, foreach=True),
+        *(getattr(torch.optim, name) for name in ("Adafactor", "Adagrad", "ASGD", "NAdam", "RMSprop", "Rprop")),
+    ],
+)
+def test_so_they_are_if_each_update_is_made_twice(optimizer: Callable[..., Any]) -> None:
+    replica, plain = _replica(_job(optimizer)), empty_model(_job(optimizer))
+    for _ in reference.train(plain):
+        _vote(replica, is_alone=True)()
+        assert replica.state_hashes.digests == plain.digests() == replica.model.digests()
+
+
+@pytest.mark.parametrize("moment", ["before", "after"])
+def test_that_finds_a_flip_between_a_block_s_two_hashes(moment: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    def adam(weights: list[Tensor], *rest: Any, **settings: Any) -> None:
+        is_live = weights[0].data_ptr() == replica.model.layers[1].weight.data_ptr()
+        weights[0].view(torch.int32)[0] ^= (is_live and moment == "before") << 20
+        real(weights, *rest, **settings)
+        weights[0].view(torch.int32)[0] ^= is_live and moment == "after"
+
+    replica, real = _replica(_job(_FUSED)), sweeps.adam
+    _vote(replica)()
+    monkeypatch.setattr(sweeps, "adam", adam)
+    with pytest.raises(Corrupt, match="layer 1"):
+        _vote(replica, is_alone=True)()
 
 
 def _flip(replica: Replica, name: str, place: int) -> None:

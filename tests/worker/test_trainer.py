@@ -329,20 +329,28 @@ def _layer_with_a_buffer(size: int) -> nn.Module:
     return layer
 
 
+class _OwnAdam(torch.optim.Adam):
+    def step(self, closure: None = None) -> None:
+        super().step()
+
+
 @pytest.mark.parametrize(
-    ("flipped", "size"),
+    ("flipped", "size", "optimizer"),
     [
-        ("table", 3),
-        ("table", 1 << 17),
+        ("table", 3, torch.optim.AdamW),
+        ("table", 1 << 17, torch.optim.AdamW),
+        ("weight", 3, torch.optim.AdamW),
+        ("weight", 3, partial(torch.optim.SGD, momentum=0.9)),
         pytest.param(
             "weight",
             3,
+            _OwnAdam,
             marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/flip-in-an-update.md"),
         ),
     ],
 )
 def test_a_bit_that_flips_during_an_update_gets_no_valid_hash(
-    trainer: Trainer, flipped: str, size: int, monkeypatch: pytest.MonkeyPatch
+    trainer: Trainer, flipped: str, size: int, optimizer: type, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     def apply_and_flip(step: Step, result: object) -> None:
         apply(step, result)
@@ -351,7 +359,8 @@ def test_a_bit_that_flips_during_an_update_gets_no_valid_hash(
 
     replica, apply = trainer.replica, Step.apply
     replica.clear()
-    replica.model = empty_model(dataclasses.replace(JOB, layers=[partial(_layer_with_a_buffer, size)] * 2))
+    job = dataclasses.replace(JOB, optimizer=lambda named: optimizer([parameter for _, parameter in named]))
+    replica.model = empty_model(dataclasses.replace(job, layers=[partial(_layer_with_a_buffer, size)] * 2))
     load(trainer, 2)
     monkeypatch.setattr(Step, "apply", apply_and_flip)
     decision = decide(trainer, 2)

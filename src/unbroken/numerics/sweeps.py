@@ -17,6 +17,7 @@ from unbroken.device.gradient_sum import GradientReader
 from unbroken.device.host import memory_of
 from unbroken.numerics.digests import running_digest
 from unbroken.numerics.layer_state import LayerState, Place, place_of
+from unbroken.numerics.twins import have_the_same_bits
 from unbroken.torch_private import SHORTCUTS
 
 BLOCK = 1 << 17
@@ -39,7 +40,9 @@ class Sweep:
     """The optimizer's count."""
     read_gradient: GradientReader
     found_a_change: bool = False
-    """Whether a tensor had lost its hash before the update."""
+    """Whether a tensor had lost its hash before the update, or a block differs from its twin."""
+    is_repeated: bool = False
+    """Whether each block is also updated in a copy, as in twins.py."""
 
     @property
     def places(self) -> list[Place]:
@@ -49,19 +52,25 @@ class Sweep:
         """Replaces the tensors' entries in `LayerState.hashes`."""
         beta1, beta2 = self.group["betas"]
         settings: dict[str, Any] = {key: self.group[key] for key in _SETTINGS} | {"amsgrad": False, "foreach": False}
+        settings |= {"beta1": beta1, "beta2": beta2}
         hashes = [(memoryview(memory_of(tensor)), running_digest(), running_digest()) for tensor in self.tensors]
         blocks = [tensor.view(-1).split(BLOCK) for tensor in self.tensors]
         gradient, counts = torch.empty_like(blocks[0][0]), self.updates.repeat(len(blocks[0])).unbind()
+        room = torch.empty(3, BLOCK if self.is_repeated else 0, dtype=gradient.dtype, device=gradient.device)
         for start, weights, mean, square, updates in zip(count(0, BLOCK), *blocks, counts):
-            span = slice(4 * start, 4 * (start + BLOCK))
+            span, live = slice(4 * start, 4 * (start + BLOCK)), (weights, mean, square)
+            twins = [row[: len(one)].copy_(one) for row, one in zip(room, live, strict=True)] if room.numel() else []
             for memory, before, _ in hashes:
                 before.update(memory[span])
             if len(weights) < len(gradient):
                 gradient = gradient[: len(weights)]
             self.read_gradient(gradient, start)
-            adam([weights], [gradient], [mean], [square], [], [updates], beta1=beta1, beta2=beta2, **settings)
+            if twins:
+                adam(twins[:1], [gradient], twins[1:2], twins[2:], [], [updates.clone()], **settings)
+            adam([weights], [gradient], [mean], [square], [], [updates], **settings)
             for memory, _, after in hashes:
                 after.update(memory[span])
+            self.found_a_change |= not all(map(have_the_same_bits, live, twins))
         self.updates.copy_(counts[0])
         known = self.layer_state.hashes
         for place, (_, before, after) in zip(self.places, hashes, strict=True):
