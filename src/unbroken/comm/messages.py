@@ -790,8 +790,6 @@ class Vote(_Message, frozen=True, omit_defaults=True):
     """The layers in which one bit of an unsaved tensor has changed, by a flip or by the job's own write."""
     passes: tuple[PassHashes, ...] = ()
     """Of the micro-batches in `Work.confirm`."""
-    lacks_copy: bool = False
-    """Whether it had no room for a copy of its state before its last update."""
 
 
 class Done(_Message, frozen=True):

@@ -101,7 +101,6 @@ class CommitProtocol:
     """The step of which the workers of a paused run hold the whole state, or 0."""
     step_started_at: float = 0.0
     """When the current attempt at a step began."""
-    _lacks_copy: bool = False
     _last_good_step: LastGoodStep = field(default_factory=LastGoodStep)
 
     @property
@@ -188,8 +187,7 @@ class CommitProtocol:
 
     def _waits_for_checkpoint(self, step: int) -> bool:
         """Whether training goes on after `step` only once that is saved."""
-        is_exposed = self._lacks_copy or self._seconds_to_rescue(step) > 0
-        return step > self.log.saved and (self.checkpointing.is_permanent(step) or is_exposed)
+        return step > self.log.saved and (self.checkpointing.is_permanent(step) or self._seconds_to_rescue(step) > 0)
 
     def _seconds_to_rescue(self, step: int) -> float:
         """The time left to save a step that is at risk. It is 0 for any other step, and negative once it is over."""
@@ -218,7 +216,6 @@ class CommitProtocol:
         if retry := self.counter.check_inputs(step, votes, trains=True):
             self._retry(retry)
             return
-        self._lacks_copy = any(vote.lacks_copy for vote in votes.values())
         if not (self.round.work.keeps_passes or self.round.work.confirm):
             self.balancer.observe(votes)
         match outcome := self.counter.count(step, votes):
@@ -389,7 +386,7 @@ class CommitProtocol:
             self._work(None)  # The attempt was abandoned, or was one of an earlier step. This starts the next.
         elif self.log.saved >= self.config.profile.steps and not self.evaluations.final_is_owed:
             self.recovery.restore.request(needed=True)  # Another coordinator saved the last step. Ask for its manifest.
-        elif (self._lacks_copy or self.checkpointing.is_permanent(self.state.step)) and not self.stop.is_asked:
+        elif self.checkpointing.is_permanent(self.state.step) and not self.stop.is_asked:
             self._work(None)
         elif not self.stop.is_final or self.membership.leaving:
             self.quiesce()  # The stop's checkpoint is committed, so the workers that are leaving may go.

@@ -206,7 +206,7 @@ class Trainer:
         finally:
             self.spot_checks.withdraw_early_samples()
         self._prepared, self._shortage = step, None
-        return replace(vote, lacks_copy=self.earlier_state.lacks_room)
+        return vote
 
     def _apply(self, decision: m.Decision) -> None:
         """Runs the rest of `train_step`, unless the state was dropped after the vote."""
@@ -233,7 +233,6 @@ class Trainer:
         stage, spare = self.stage, self.stage.spare_memory if self.stage else 0
         with self.trace("update", "copy"):
             self.earlier_state.renew(self.replica, spare - self.replica.update_log.size)
-            self.earlier_state.lacks_room = self.earlier_state.copy is None
         if stage:
             stage.spare_memory = spare - self.earlier_state.memory
         try:
