@@ -10,9 +10,9 @@ In seed 47000001429 one such host is barred, and the run cannot spare the other.
 **Cause.** Wrong results on several hosts look like a job that is not deterministic.
 
 **Fix.** No code of the job's computes a sum, so machines that differ about one pause the run until another joins.
-For updates, the job is blamed only once three machines, or all that the run has, have each contradicted themselves about one result, and none has repeated it. Until then the run tries other pairs, and pauses.
+For updates, the job is blamed only once a machine has contradicted itself about a result that none has repeated, and three machines, or all that the run has, would have to be faulty if the job were sound. Until then the run tries other pairs, and pauses.
 The old rule asked for the opposite proof: *every* disputed result had to have been repeated. So a layer that the one sound machine had held only once spoke against the job.
-"One machine has contradicted itself" would not do, since a faulty machine's mistakes are rarely alike.
+"One machine has contradicted itself" alone would not do, since a faulty machine's mistakes are rarely alike. "Three have" failed too: on four machines the same two were paired again and again, and a faulty job took 30 attempts to end.
 
 In a step that is computed again, the job or the history is blamed only if every attempt had the same result, also after the machines that cannot be spared have changed places. No edit explains results that differ from each other, so the run then pauses until a host is started.
 

@@ -29,8 +29,8 @@ Culprits = Mapping[str, m.DisputedResult | None]
 _Earlier = Mapping[str, Sequence[tuple[str, str]]]
 """By layer state, the workers that have computed it in the failed attempts at a step, each with its value."""
 
-_UNSTEADY_MACHINES = 3
-"""If so many machines cannot repeat their own result, and none can, the job is taken to be the cause."""
+_TOO_MANY_FAULTY = 3
+"""A job that is not deterministic is taken to be likelier than so many machines that get one result wrong."""
 
 
 class Risk(NamedTuple):
@@ -151,13 +151,14 @@ class _Dispute:
         return was_repeated or self.right is not None or self.about.of == "sum"
 
     def blames_the_job(self) -> bool:
-        """Whether more machines have contradicted themselves than are likely to be faulty, or all that there are."""
+        """Whether a machine has contradicted itself, and too many would have to be faulty if the job were sound."""
         values: dict[str, set[str]] = defaultdict(set)
         for fault, claim in self.claims.items():
             values[m.machine_of(fault.worker)].add(claim.value)
         unsteady = sum(len(own) > 1 for own in values.values())
+        faulty = max(unsteady, len(values) - 1)  # No two agree, so at most one is sound.
         machines = values.keys() | set(map(m.machine_of, self._live))
-        return not self.clears_the_job() and unsteady >= min(len(machines), _UNSTEADY_MACHINES)
+        return not self.clears_the_job() and unsteady > 0 and faulty >= min(len(machines), _TOO_MANY_FAULTY)
 
     def _count(self, parties: Set[str]) -> int:
         """How many of these are known to be different. Hosts on one machine are if they have run at the same time."""
