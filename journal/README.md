@@ -65,6 +65,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [repair.md](repair.md) | After a fault, only the lost micro-batches are recomputed, and new workers catch up in the background. |
 | [earlier-state.md](earlier-state.md) | Workers copy their state in idle time, and undo an update that has failed or lost its witness. |
 | [optional-work.md](optional-work.md) | One function runs all work that may be given up, and never ends a process. |
+| [last-passes-and-twins.md](last-passes-and-twins.md) | A departed host's last step is checked afterwards, and a lone worker makes each update twice. |
 | [one-sweep.md](one-sweep.md) | Large parameters are checked, updated and hashed block by block, and each hash covers only what is about to be read. |
 | [cost-of-a-fault.md](cost-of-a-fault.md) | A fault's aftermath cost more than its repair. Newcomers now join within a step, and nobody waits for another's load. |
 | [failure-detection.md](failure-detection.md) | Telling dead, stuck and cut-off workers from slow ones. |

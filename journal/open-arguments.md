@@ -9,14 +9,14 @@ These are the cases that the project admitted at e10640cc. Three more are fixed:
 
 | case | verdict |
 |---|---|
-| [A stop in a long update](bugs/stop-in-a-long-update-saves-nothing.md) | Fixed by a copy before every update, given [room in `TMPDIR` or in memory](bugs/long-update-without-room-in-tmpdir.md). **Left** for a worker with neither: a checkpoint before every update. |
+| [A stop in a long update](bugs/stop-in-a-long-update-saves-nothing.md) | Fixed by a copy before every update, given [room in `TMPDIR` or in memory](bugs/long-update-without-room-in-tmpdir.md). A checkpoint before every update of a worker with neither stopped training in an outage of the store. **Left:** replicas that update in turn. |
 | [A wrong replica in an emergency checkpoint](bugs/gaps-in-emergency-checkpoints.md) | Fixed: after a tie, the step before is saved. So it is for [a tie that the coordinator has seen](bugs/tie-drops-the-earlier-step.md). |
 | [A frozen cluster and a starting host](bugs/frozen-cluster-loses-the-run.md) | Stands. Any wait has an end, and a freeze can outlast it. |
 | [A first host without its mount](bugs/late-mount-and-an-emptied-etcd.md) | Stands. Both proposed rules refuse sound clusters. |
 | [Everything that knew of a checkpoint is lost](what-remains.md#proofs) | Stands. |
 | [A late finding, after a full store or among many lost hosts](bugs/full-store-drops-the-reserve.md) | Stands for a store that is too small. Fixed among many lost hosts, where the default now keeps a fifth. |
 | [A rare miscalculation](bugs/sampling-misses-rare-faults.md) | Stands for any sampling. `--checks all` closes it, and is off only for its cost. |
-| A host that goes wrong in every step, and leaves within 32 (the same entry) | [An attempt](bugs/wrong-host-leaves-before-its-check.md) let a slow host hold up every step. **Left:** pass over slow hosts. |
+| A host that goes wrong in every step, and leaves within 32 (the same entry) | [An attempt](bugs/wrong-host-leaves-before-its-check.md) let a slow host hold up every step. Its last step is now checked when it leaves, if another machine holds its stage. |
 | A stage with no room for a witness (the same entry) | [An attempt](bugs/updates-without-a-witness-were-sampled.md) exceeded `--memory`. **Left:** send one piece at a time. |
 | [A bar is forgotten](bugs/bar-for-wrong-results-is-forgotten.md) | Fixed for a machine. [A bar of one host](bugs/bar-of-a-host-ends-with-its-process.md) ends with its process. Passing it on worked in one case of three. **Left:** keep the hosts beside it in the ledger. |
 | [A finding is lost in a stop without the store](bugs/finding-lost-in-a-stop-without-the-store.md) | Stands. Nothing that was written survives. |

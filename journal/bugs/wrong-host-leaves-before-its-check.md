@@ -10,7 +10,10 @@ No other machine computes the wrong result a second time, so [the proof for samp
 
 **Cause.** Another host got each layer once in 32 steps, and no vote waited for its answer.
 
-**Fix.** None. The attempt below, 3c3ac273 with 0260fd54, was undone after an independent tester had tried it. With one of three machines slow, every vote waited for it: 36 steps in 40 s, against 223. Left to try: send no sample to a host that the balancer has found slow.
+**Fix.** In part. In each step a host sends the inputs and hashes of one pass to a replica or a witness on another machine, which has the weights already. If the host leaves the layout, that pass is checked, and a difference puts the steps in doubt.
+[The design and its cost](../last-passes-and-twins.md). Its steps still count until then, as with any sampling. It escapes if no other machine holds its stage, or has a copy of the step before, or if only other layers were wrong.
+
+An earlier attempt, 3c3ac273 with 0260fd54, was undone after an independent tester had tried it. With one of three machines slow, every vote waited for it: 36 steps in 40 s, against 223.
 
 Each worker sends another host one layer in every step, and votes once that host has answered. The layers take turns, so a fault in one of n layers can still last n - 1 steps.
 Three things had to change with it:
@@ -29,4 +32,4 @@ These are milliseconds a step for six MLP blocks and 16 micro-batches, on two ma
 | width 256, 64 rows | processor time of all processes | 951, 822, 969 | 939, 948, 978 |
 | | wall time | 1,399, 1,160, 1,059 | 1,446, 1,326, 982 |
 
-**Test.** `tests/worker/test_faulty_machine.py::test_no_step_counts_in_which_a_host_gets_every_pass_wrong`
+**Test.** `tests/worker/test_faulty_machine.py::test_a_machine_that_gets_every_pass_wrong_does_not_escape_by_leaving` passes. This one is expected to fail: `tests/worker/test_faulty_machine.py::test_no_step_counts_in_which_a_host_gets_every_pass_wrong`
