@@ -28,6 +28,9 @@ An independent reader has checked this argument.
 It was later proposed that a resume repeat the checks that were open at its checkpoint. That was not built. It helps only if the store goes away within the 16 or 32 steps for which a check stays open.
 Otherwise the failed sample is from after the checkpoint, whose own checks have all passed, and which is in doubt only for what was not sampled.
 
+Now [one pass of each host in a checkpoint's own step](../last-passes-and-twins.md) is checked on another machine while the checkpoint is written. For a machine that is wrong in every pass, the store must thus go away between that checkpoint's commit and that one answer, and no longer anywhere in 32 steps.
+It was also proposed to compute the last 100 steps again after every unclean end, and to compare them with the history. That was not built. It would go behind a reported checkpoint after each power loss, and shows nothing if the same machines return.
+
 **Test.** `tests/agent/test_findings.py::test_a_finding_outlives_a_stop_while_the_store_is_away`, `tests/agent/test_findings.py::test_it_reaches_another_host_through_etcd_even_one_that_can_keep_no_notes`,
 `tests/agent/test_findings.py::test_a_note_that_was_left_over_does_not_condemn_the_mended_run`, `tests/agent/test_findings.py::test_a_home_that_hangs_delays_a_host_only_once`,
 `tests/agent/test_findings.py::test_a_finding_in_a_slow_home_stops_the_run_when_it_has_been_read`, `tests/agent/test_findings.py::test_a_finding_is_noted_although_the_home_has_just_hung`,

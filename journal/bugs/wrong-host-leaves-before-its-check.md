@@ -10,7 +10,7 @@ No other machine computes the wrong result a second time, so [the proof for samp
 
 **Cause.** Another host got each layer once in 32 steps, and no vote waited for its answer.
 
-**Fix.** In part. In each step a host sends the inputs and hashes of one pass to a replica or a witness on another machine, which has the weights already. If the host leaves the layout, that pass is checked, and a difference puts the steps in doubt.
+**Fix.** In part. In each step a host sends the inputs and hashes of one pass to a replica or a witness on another machine, which has the weights already. If the host leaves the layout, or the step is saved, that pass is checked, and a difference puts the steps in doubt.
 [The design and its cost](../last-passes-and-twins.md). Its steps still count until then, as with any sampling. It escapes if no other machine holds its stage, or has a copy of the step before, or if only other layers were wrong.
 
 An earlier attempt, 3c3ac273 with 0260fd54, was undone after an independent tester had tried it. With one of three machines slow, every vote waited for it: 36 steps in 40 s, against 223.

@@ -53,6 +53,7 @@ def test_the_run_bars_a_faulty_machine_and_ends_with_the_right_bits(tmp_path: Pa
             host.wait()
     events = unbroken("history", run).events
     assert any("without faulty" in event["message"] for event in events if event["event"] == "warning")
+    assert fault != "gradient" or "at step 230" in faulty.errors  # The step of a checkpoint, on which no layer is due.
     assert not any(event["event"] == "failed" for event in events)
     assert 0 < sound[0].all("started")[-1]["from_step"] < 230
     reference = unbroken("reference", JOB, "--dir", tmp_path / "reference", "--json").bits()
@@ -84,7 +85,7 @@ def test_a_machine_that_gets_every_pass_wrong_does_not_escape_by_leaving(tmp_pat
     with EtcdCluster(tmp_path / "etcd", size=1) as etcd, ExitStack() as stack:
 
         def join(machine: str, fault: str = "") -> Command:
-            flags = "--dir", tmp_path / "run", "--etcd", etcd.endpoints, "--json", "--stages", 2, "--save-every", 10
+            flags = "--dir", tmp_path / "run", "--etcd", etcd.endpoints, "--json", "--stages", 2, "--save-every", 100
             env = {"UNBROKEN_TOKEN": "the secret of a test", "FAULT": fault, "DIES_IN": "235"}
             return stack.enter_context(Command("join", JOB, *flags, env=env, prefix=on_machine(machine)))
 

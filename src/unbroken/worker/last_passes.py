@@ -3,10 +3,12 @@
 Another machine checks each layer only once in `CHECK_PERIOD` steps. To do so in every step would send a layer's weights
 each time. But a replica or a witness has those already, in its copy of the state before the last update. So it is sent
 only the pass's inputs and the hashes of its results, and nothing is computed unless the host does leave.
+
+The passes of a checkpoint's step are checked too, since all hosts may leave after that one.
 """
 
 import os
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Set
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -14,12 +16,15 @@ import msgspec
 import torch
 
 from unbroken.checkpoint.store.base import Unreadable
-from unbroken.comm.messages import Assign, host_of, machine_of
+from unbroken.comm.messages import host_of, machine_of
 from unbroken.comm.sample_files import encode_sample, write_ahead
 from unbroken.comm.transport import Key, Message, Transport
 from unbroken.device.host import memory_of
 from unbroken.numerics.samples import Named, PassSample
 from unbroken.plan.layout import Layout
+
+EarlierWeights = Callable[[int], Named | None]
+"""Gives what a layer's passes read before the last update."""
 
 _KIND = "last pass"
 
@@ -77,18 +82,20 @@ class LastPasses:
     def applied(self, generation: int, step: int) -> None:
         self._counted = generation, step
 
-    def of_departed_hosts(
-        self, command: Assign, earlier_weights: Callable[[int], Named | None]
+    def take(
+        self, step: int, weights: EarlierWeights, but_hosts: Set[str] = frozenset()
     ) -> Iterator[tuple[LastPass, int]]:
-        """For the hosts that the new layout lacks, each pass that has counted, with a file for a checker."""
-        hosts = set(map(host_of, command.layout.workers))
-        for host in self._kept.keys() - hosts:
-            for one in self._kept.pop(host):
-                if (one.generation, one.step) != self._counted or one.step != command.step:
+        """The passes that have counted in `step`, each with a file for a checker. Older ones are forgotten."""
+        for host in self._kept.keys() - but_hosts:
+            passes = self._kept.pop(host)
+            if later := [one for one in passes if one.step > step and one.generation == self._transport.generation]:
+                self._kept.setdefault(host, later)
+            for one in passes:
+                if (one.generation, one.step) != self._counted or one.step != step:
                     continue
                 with suppress(OSError, Unreadable):
-                    if (weights := earlier_weights(one.layer)) is not None:
-                        yield one, _with_weights(one, weights)
+                    if (found := weights(one.layer)) is not None:
+                        yield one, _with_weights(one, found)
 
     def _keep(self, generation: int, sender: str, key: Key, message: Message) -> None:
         """On either thread."""

@@ -300,6 +300,8 @@ class Trainer:
             writers |= dict.fromkeys(group.layer_states, able)
         memory = 0 if self._learner_generation == task.seq.generation else stage.spare_memory - replica.update_log.size
         self._save(task, writers, max(memory - self.earlier_state.memory, 0))
+        weights = partial(self.earlier_state.weights_of, replica)
+        self.spot_checks.check_last_passes(replica.state_hashes.step, task.seq.generation, stage.layout, weights)
         if len(stage.layout.replica_groups[stage.index]) == 1:  # Nobody can outvote it, and a stop has no next step.
             self.spot_checks.settle_updates(kept=True)
         if task.copy_first:  # Otherwise the next vote does that, and the coordinator checks the shards' hashes.
