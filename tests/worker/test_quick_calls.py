@@ -13,6 +13,7 @@ from unbroken.worker.call_timer import CallTimer
 from unbroken.worker.process import _TrainingThread
 from unbroken.worker.state_access import TaskSpoilt
 from unbroken.worker.trainer import LoadGivenUp
+from unbroken.worker.warm_pages import WarmPages
 from unbroken.worker.watchdog import CallWatchdog
 
 DEADLINE = 5
@@ -25,7 +26,7 @@ class Worker:
     def __init__(self, watchdog: CallWatchdog) -> None:
         self.watchdog, self.timer = watchdog, CallTimer(DEADLINE, None, {}, restarted=False)
         self.transport = Mock(heartbeat_overdue_at=math.inf)
-        self.thread = _TrainingThread(self.transport, watchdog, self.timer)
+        self.thread = _TrainingThread(self.transport, watchdog, self.timer, WarmPages(0))
         self._now = 0.0
         for _ in range(3):
             self.call(LAYER)

@@ -51,13 +51,14 @@ from unbroken.worker.coordinator_connection import CoordinatorConnection
 from unbroken.worker.courier import Courier
 from unbroken.worker.emergency import EmergencyWriter
 from unbroken.worker.loading import CheckpointReader
-from unbroken.worker.protocol import Apply, Load, Task, Undo, WorkerProtocol
+from unbroken.worker.protocol import Apply, Compute, Load, Task, Undo, WorkerProtocol
 from unbroken.worker.quick_calls import QuickCalls
 from unbroken.worker.replica import Numerics, Replica
 from unbroken.worker.spot_checks import SpotChecks
 from unbroken.worker.stall_timer import StallTimer
 from unbroken.worker.state_access import StateAccess
 from unbroken.worker.trainer import LoadGivenUp, Trainer
+from unbroken.worker.warm_pages import WarmPages, worth_warming
 from unbroken.worker.watchdog import CallWatchdog
 
 _FROM_AGENT = msgspec.msgpack.Decoder(m.Route | SpotCheckResult)
@@ -112,7 +113,8 @@ def work(
     )
     protocol, inbox = WorkerProtocol(peer, takes_head_starts=isinstance(backend, ZeroMQBackend)), Inbox()
     timer = CallTimer(deadline, settings.call_timeout, preflight.call_times, restarted)
-    training = _TrainingThread(transport, CallWatchdog(watchdog), timer)
+    pages = WarmPages(0 if settings.gpus else worth_warming(profile, settings.memory))
+    training = _TrainingThread(transport, CallWatchdog(watchdog), timer, pages)
 
     device = default_device()
     model = Model(job, Calls(job.seed, device, training.announce_call), device)
@@ -157,8 +159,9 @@ def work(
 
 
 class _TrainingThread:
-    def __init__(self, transport: Transport, watchdog: CallWatchdog, timer: CallTimer) -> None:
+    def __init__(self, transport: Transport, watchdog: CallWatchdog, timer: CallTimer, pages: WarmPages) -> None:
         self.tasks: queue.SimpleQueue[Task] = queue.SimpleQueue()
+        self.pages = pages
         self.quick_calls = QuickCalls(watchdog, timer)
         self.access = StateAccess(self.quick_calls.bar)
         self.announce_call = self.quick_calls.announcer(self._announce_in_full)
@@ -175,6 +178,7 @@ class _TrainingThread:
     def run(self, trainer: Trainer, protocol: WorkerProtocol, inbox: Inbox) -> NoReturn:
         while True:
             self._enter("")
+            self.pages.grow(self._is_idle)
             try:
                 task = self.tasks.get(timeout=min(trainer.settings.deadline / _IDLE_WAKE_UPS, 1.0))
             except queue.Empty:
@@ -184,6 +188,9 @@ class _TrainingThread:
             self._watchdog.step = trainer.replica.state_hashes.step
             if isinstance(task, Apply):
                 self._timer.begin_update()
+                self.pages.release()
+            elif isinstance(task, Compute):
+                self.pages.begin_step()
             elif isinstance(task, Load):
                 self._watchdog.count_load()
                 if not trainer.replica.state_hashes.digests:
@@ -191,6 +198,11 @@ class _TrainingThread:
             with self.access.running(task):
                 outcome = trainer.perform(task)
             inbox.post(partial(protocol.finished, task, outcome))
+
+    def _is_idle(self) -> bool:
+        """It also shows that this thread has not stalled."""
+        self._enter("")
+        return self.tasks.empty()
 
     def _await_turn_to_load(self, crowding: int) -> None:
         """If dozens of workers loaded on each core at once, each would hold the GIL for seconds, and be evicted."""
@@ -299,6 +311,7 @@ class _NetworkThread:
         if coordinator.connection and (has_news or coordinator.report_requested or health != self._reported_health):
             coordinator.send(self._protocol.report(*health[:3], now - coordinator.last_heard, silences))
         self._reported_health = health
+        self._training.pages.keep_ahead()
         if now >= self._ping_due:
             self._update_timeout_scale()
             self._ping_due = clock.next_beat(transport.ping_seconds)
