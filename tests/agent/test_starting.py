@@ -14,6 +14,7 @@ from tests.support.fault_trial import Trial, reference, settled
 from tests.support.harness import sets, unbroken
 from tests.support.inprocess import path
 from tests.support.servers import eventually
+from unbroken.agent.checking.verdict_file import VerdictFile
 from unbroken.agent.etcd_server import EtcdServer
 from unbroken.checkpoint.records.run import read_status
 from unbroken.checkpoint.store import open_store
@@ -25,6 +26,7 @@ from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.membership import Membership
 from unbroken.coordinator.rendezvous import Rendezvous
 from unbroken.events import Process
+from unbroken.memory_files import create_memory_file
 from unbroken.numerics.data_order import DataOrder
 from unbroken.numerics.digests import Digests
 from unbroken.plan.layout import Chunk, Layout, LayoutConfig
@@ -170,6 +172,17 @@ def job():
         steps=1,
     )
 """
+
+
+def test_a_preflight_that_has_taken_a_verdict_can_tell_its_agent_to_look_for_no_more() -> None:
+    agent = VerdictFile(descriptor := create_memory_file("verdicts"))
+    preflight = VerdictFile(descriptor)
+    agent.add([b"one"])
+    assert preflight.take_new() == [b"one"] and agent.wants_more
+    preflight.enough()
+    agent.add([b"two"])
+    assert preflight.take_new() == [b"two"] and not agent.wants_more
+    os.close(descriptor)
 
 
 def test_a_later_host_tries_no_backward_pass_of_a_layer_that_it_could_never_hold(tmp_path: Path) -> None:

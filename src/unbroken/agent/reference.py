@@ -18,7 +18,7 @@ from unbroken.agent.init_from import start as init_from
 from unbroken.agent.init_from.copying import copy_checkpoint
 from unbroken.agent.init_from.forked_job import as_forked
 from unbroken.agent.init_from.forked_preflight import for_run
-from unbroken.agent.init_from.mixtures import check_past_turns, record_mixture
+from unbroken.agent.init_from.mixtures import check_past_turns, has_new_weights, record_mixture
 from unbroken.agent.joining import beacon, resuming
 from unbroken.agent.joining.startup_checks import claim_directory
 from unbroken.agent.processes.fork_server import warm_up
@@ -102,7 +102,8 @@ def reference(
         state = (ledger := Ledger(store)).read()
         require_same_past(store, state, directory, preflight.rates, preflight.job.order)
         if revise := resuming.revision(store, state, preflight):
-            check_past_turns(store, directory, empty_model(job), revise.future, revise.step)
+            if has_new_weights(store, revise.future):
+                check_past_turns(store, directory, empty_model(job), revise.step)
             state = ledger.append(revise)
         job = as_forked(job, msgspec.structs.replace(of_run, schedule=state.schedule))
         update_run_record(store, preflight, is_first=True)

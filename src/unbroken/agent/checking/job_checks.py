@@ -63,7 +63,7 @@ def check_job(host: Host) -> CheckedJob:
     """Runs the preflight. That takes long, so it does not wait for a store that is late."""
     saved, footprints, verdicts, inherited = 0, list[int](), list[bytes](), list[bytes]()
     revision = REVISION
-    with suppress(StoreError):
+    with suppress(StoreError), host.store.one_reading():
         if has_run(host.store):
             revision = older_runs.revision_of(host.store)
             saved, footprints = _saved_step(host.store), read_footprints(host.store)
@@ -88,7 +88,7 @@ def _offering_verdicts(host: Host, known: list[bytes]) -> Iterator[VerdictFile]:
 
     def look() -> None:
         if not host.is_local:
-            look_for_verdicts(host, file.add, is_over)
+            look_for_verdicts(host, file, is_over)
         is_over.wait()
         os.close(file.descriptor)  # Only now, since the store may have answered late.
 
@@ -108,7 +108,7 @@ def recheck_job(host: Host, job: CheckedJob) -> CheckedJob:
     if lacks_rates or revision != preflight.revision:
         preflight = replace(preflight_job(host.fork_client, host.settings, saved, revision=revision), verdict=b"")
     checker = replace(job.checker, preflight=preflight)
-    preflight = host.retry(partial(older_runs.guarded, preflight, host.store, host.settings.directory))
+    preflight = host.retry_with_one_reading(partial(older_runs.guarded, preflight, host.store, host.settings.directory))
     return CheckedJob(preflight, saved, checker, job.verdict)
 
 

@@ -14,13 +14,22 @@ class VerdictFile:
     def __init__(self, descriptor: int) -> None:
         self.descriptor = descriptor
         self.added: set[bytes] = set()
-        self._taken_bytes = 0
+        self._added_bytes = self._taken_bytes = 0
+
+    @property
+    def wants_more(self) -> bool:
+        """For the process that adds. False once the other has said `enough`."""
+        return os.fstat(self.descriptor).st_size == self._added_bytes
+
+    def enough(self) -> None:
+        """For the process that takes. An empty line says so."""
+        os.write(self.descriptor, b"\n")
 
     def add(self, verdicts: Iterable[bytes]) -> None:
         for verdict in verdicts:
             if verdict not in self.added:
                 self.added.add(verdict)
-                os.write(self.descriptor, msgspec.json.encode(verdict) + b"\n")
+                self._added_bytes += os.write(self.descriptor, msgspec.json.encode(verdict) + b"\n")
 
     def take_new(self) -> list[bytes]:
         if os.fstat(self.descriptor).st_size == self._taken_bytes:

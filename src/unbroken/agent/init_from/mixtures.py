@@ -39,10 +39,12 @@ def record_mixture(store: Store, record: MixtureRecord, future: Future | None = 
     store.put(path, zlib.compress(msgspec.json.encode(record), 1))
 
 
-def check_past_turns(store: Store, directory: str, model: Model, future: Future | None, recorded: int) -> None:
+def has_new_weights(store: Store, future: Future | None) -> bool:
+    return "weights" in replaced_parts(current_future(store), future)
+
+
+def check_past_turns(store: Store, directory: str, model: Model, recorded: int) -> None:
     """Refuses new weights that give any step that is `recorded`, or may have been shown, another example."""
-    if "weights" not in replaced_parts(current_future(store), future):
-        return
     if not (stored := read_mixture(store)):
         raise Damaged(f"The run's record is damaged: that of its Mixture is missing. {_REMEDY}")
     shown = last_shown(store, ledger.read(store), stored_run(store) or "", directory)

@@ -74,6 +74,9 @@ class LaunchWatch:
     def run(self) -> NoReturn:
         """Needs a thread of its own, since the store may hang."""
         deadline, looked_at = self._host.settings.deadline, -math.inf
+        if self._host.look_seconds:  # It has just read the ledger, and the rest of its crowd waits for the store.
+            looked_at = time.monotonic()
+            self._note()
         while True:
             self._was_away, self._ran_at = self.was_away, time.monotonic()
             if self._client.connections.route:

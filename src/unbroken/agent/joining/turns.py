@@ -8,9 +8,9 @@ which etcd and the store still answer quickly. The fastest hosts thus coordinate
 import random
 import threading
 import time
-from collections.abc import Callable
 from contextlib import suppress
 
+from unbroken.agent.checking.verdict_file import VerdictFile
 from unbroken.agent.host import Host
 from unbroken.checkpoint.records.run import stored_run
 from unbroken.checkpoint.records.verdicts import read_verdicts
@@ -41,12 +41,12 @@ def await_turn(host: Host) -> None:
         seconds = host.look_seconds
 
 
-def look_for_verdicts(host: Host, offer: Callable[[list[bytes]], None], is_over: threading.Event) -> None:
+def look_for_verdicts(host: Host, file: VerdictFile, is_over: threading.Event) -> None:
     """During the preflight, offers it what the hosts that started beside this one have shared. It needs a thread."""
     began, seconds, hosts = time.monotonic(), _FIRST_LOOK_SECONDS, 0
-    while not is_over.wait(seconds * random.uniform(0.5, 1.5)):
+    while not is_over.wait(seconds * random.uniform(0.5, 1.5)) and file.wants_more:
         with suppress(UnbrokenError):  # The stages after the preflight report it.
-            offer(read_verdicts(host.feed.store))
+            file.add(read_verdicts(host.feed.store))
         hosts = hosts or host.crowd.size() or 1
         seconds = max(hosts / _LOOKS_FOR_VERDICTS, (time.monotonic() - began) / 20, _QUICK_SECONDS)
 

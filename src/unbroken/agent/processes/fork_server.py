@@ -207,7 +207,7 @@ def _preflight(
     run = partial(preflight, settings.job, timeout, settings.memory, role.saved_step, loading, settings.workers)
     if role.only_plans:
         return run(only_plans=True, flops=role.flops)
-    passed = PassedChecks(list if verdicts is None else VerdictFile(verdicts).take_new)
+    passed = PassedChecks(None if verdicts is None else VerdictFile(verdicts))
     with passed.watching():
         return run(passed=passed, host_memory=settings.host_memory if settings.workers else 0, revision=role.revision)
 

@@ -20,7 +20,7 @@ from unbroken.agent.checking.preflight_runner.batch_reader import BatchReader, U
 from unbroken.agent.checking.preflight_runner.loaded_job import LoadedJob, load_noting_inputs
 from unbroken.agent.checking.preflight_runner.recorded_inputs import InputCheck
 from unbroken.agent.checking.preflight_runner.subprocesses import NoAnswer, in_child
-from unbroken.agent.init_from.mixtures import check_past_turns, record_mixture
+from unbroken.agent.init_from.mixtures import check_past_turns, has_new_weights, record_mixture
 from unbroken.agent.processes.fork_client import DataCheckRole, DataFinding, DataNotReproducible
 from unbroken.checkpoint.one_reading import OneReadingStore
 from unbroken.checkpoint.records import pins
@@ -99,15 +99,17 @@ def check_inputs(role: DataCheckRole, timeout: float, answer: int, early: Loaded
         with store.one_reading():
             recorded = InputCheck(store, settings.from_save, lambda text: report(DataFinding("warning", text)))
             unknown_until = recorded.check_rates(role.rates)
+            revision, is_reweighted = revision_of(store), has_new_weights(store, role.samples.future)
         to_the_store = connections() - connected
         loaded = early or load_noting_inputs(settings.job)
-        job = with_fork_start(with_revision(loaded.job, revision_of(store)), recorded.fork_start)
+        job = with_fork_start(with_revision(loaded.job, revision), recorded.fork_start)
         loaded = loaded._replace(job=job, own_connections={*loaded.own_connections, *to_the_store})
         check = DataCheck(recorded, loaded, role.samples, timeout, role.is_brief, settings.directory)
         check_weights(check.model)
         if unknown_until:
             _refuse_unless_trusted(job, f"the run has only samples of its learning rates up to step {unknown_until}")
-        check_past_turns(store, settings.directory, check.model, role.samples.future, recorded.trained)
+        if is_reweighted:
+            check_past_turns(store, settings.directory, check.model, recorded.trained)
         plan = check.run(role.is_edited)
         record_mixture(store, record_of(check.model, loads=not role.is_brief), role.samples.future)
     except StoreError as error:

@@ -15,7 +15,7 @@ import sys
 import time
 import traceback
 import zlib
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from contextlib import AbstractContextManager, suppress
 from pathlib import Path
 from typing import Any
@@ -24,6 +24,7 @@ import msgspec
 
 import unbroken
 from unbroken.agent.checking.preflight_runner.layer_probes import Probed
+from unbroken.agent.checking.verdict_file import VerdictFile
 from unbroken.agent.processes.linux import read_whole
 from unbroken.cutting.outline import Outline
 from unbroken.data.audit import LISTINGS, STAT, listening, path_in
@@ -72,11 +73,10 @@ class _Note(msgspec.Struct, frozen=True):
 
 
 class PassedChecks:
-    def __init__(self, new_verdicts: Callable[[], list[bytes]]) -> None:
-        """`new_verdicts` gives those of other hosts that it has not given before."""
+    def __init__(self, offered: VerdictFile | None) -> None:
         self.verdict = b""
         """The one that this host has taken over or made. It begins with its key."""
-        self._new_verdicts, self._key, self._loaded = new_verdicts, "", set[bytes]()
+        self._offered, self._key, self._loaded = offered, "", set[bytes]()
         self._log = create_memory_file("unbroken-paths")
         fcntl.fcntl(self._log, fcntl.F_SETFL, os.O_APPEND)
         self._began, self._is_watching = time.time_ns(), True
@@ -94,12 +94,14 @@ class PassedChecks:
         self._loaded = self._paths() - set(map(os.fsencode, module_files().values()))
         self._key = _key(job, file, texts)
         os.ftruncate(self._log, 0)  # The job has not looked at what this method has read.
-        return self.newly_offered()
+        if (layers := self.newly_offered()) and self._offered:
+            self._offered.enough()  # In a crowd, the store has no requests to spare.
+        return layers
 
     def newly_offered(self) -> CheckedLayers | None:
         """A verdict for this host that has come since the last call. It becomes `verdict`, until `remember`."""
         self._is_watching = False
-        layers = self._matching(self._new_verdicts())
+        layers = self._matching(self._offered.take_new() if self._offered else [])
         self._is_watching = True
         return layers
 
