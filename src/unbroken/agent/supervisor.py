@@ -287,9 +287,7 @@ class Supervisor:
             self._handle_event(self.finish.event)
         if superseded and not (self._ended or self.signals.received):  # A host that exits still ends its checks.
             raise superseded
-        self.workers.follow(route := self.client.connections.route)
-        if route and self.watch.is_starting:
-            self.watch.leave_the_crowd()
+        self.workers.follow(self.client.connections.route)
         if incidents or now >= self._heartbeat_at or self.client.connections.heartbeat_due:
             self._send_heartbeat(now, incidents)
 

@@ -34,10 +34,8 @@ _FEW = 0.25
 """To start without more than this fraction of a large run costs more than to wait."""
 _MISSED_STEPS = 6
 """The assumed cost of starting without a latecomer, in ideal steps. journal/starting.md has the reasoning."""
-_CROWD_PATIENCE, _LAST_FEW = 4, 0.1
+_CROWD_PATIENCE, _LAST_FEW = 4, 0.02
 """Deadlines to wait for the next worker of a crowd that is starting, unless no more than this fraction is missing."""
-_MISSED_BY_THE_LAST_FEW = 1.2
-"""Ideal steps. They are slow hosts, and miss one step: journal/the-start-on-real-hosts.md."""
 _MOST = 0.9
 """After a total outage, wait for this fraction of the former workers. The slowest add less than their wait costs."""
 
@@ -227,7 +225,7 @@ class Rendezvous:
             return self._config.deadline * _CROWD_PATIENCE
         # The last few are the slowest hosts, and trickle in for long. Together they get what their absence would cost.
         self._nearly_all_at = min(self._nearly_all_at, self._last_arrival)
-        cost = _LAST_FEW * _MISSED_BY_THE_LAST_FEW * self._ideal_step(workers)
+        cost = _LAST_FEW * _MISSED_STEPS * self._ideal_step(workers)
         return min(max(cost, self._config.settle), self._config.deadline) - (self._last_arrival - self._nearly_all_at)
 
     def _ideal_step(self, workers: int) -> float:

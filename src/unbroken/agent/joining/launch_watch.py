@@ -71,10 +71,6 @@ class LaunchWatch:
     def is_starting(self) -> bool:
         return self._host.crowd.is_counted
 
-    def leave_the_crowd(self) -> None:
-        """Call it as soon as a coordinator knows of this host's workers, since the first layout waits for that."""
-        self._host.crowd.leave()
-
     def run(self) -> NoReturn:
         """Needs a thread of its own, since the store may hang."""
         deadline, looked_at = self._host.settings.deadline, -math.inf
@@ -83,6 +79,8 @@ class LaunchWatch:
             self._note()
         while True:
             self._was_away, self._ran_at = self.was_away, time.monotonic()
+            if self._client.connections.route:
+                self._host.crowd.leave()  # The coordinator now knows of this host's workers.
             takes_news = self.has_news and random.random() * self._client.hosts < _HOSTS_AT_ONCE
             is_due = (takes_news or self._client.is_lost) and time.monotonic() - looked_at > deadline
             if (is_due or self._client.connections.coordinating) and not self.error:
