@@ -77,7 +77,7 @@ class AfterStepByFile(Balanced):
 
 class AfterStepLogs(Balanced):
     def after_step(self) -> None:
-        self.offset += 1
+        self.offset += 1 if exists(self.bias) else 2
         if Path("verbose").exists():
             LOG.info("%s %s %s", time.time(), Path("verbose").read_text(), self.offset)
 
@@ -86,6 +86,10 @@ class Hooked(nn.Linear):
     def __init__(self) -> None:
         super().__init__(2, 2)
         self.register_forward_hook(lambda *_: TIMES.update(latest=time.time()))
+
+
+def exists(value: object) -> bool:
+    return value is not None
 
 
 def plain(h: Tensor) -> Tensor:
@@ -155,6 +159,10 @@ def logs_the_item(h: Tensor) -> Tensor:
 
 def by_a_flag_file(h: Tensor) -> Tensor:
     return h / 2 if Path(os.environ["TOP"], "flag").exists() else h
+
+
+def by_a_folder_s_file(h: Tensor) -> Tensor:
+    return h / 2 if os.path.isfile(os.environ["TOP"] + "/flag") else h
 
 
 def sets_and_reads(h: Tensor) -> Tensor:
@@ -295,6 +303,7 @@ ACTING = {
 """By the name that the refusal has."""
 OTHERS = {
     "a flag file": of(by_a_flag_file),
+    "a file by its name": of(by_a_folder_s_file),
     "an optional file": of(by_an_optional_file),
     "a cache on disk": of(with_a_cache_on_disk),
     "a guard that clips": [partial(Guarded, clips=True)],

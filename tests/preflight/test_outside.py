@@ -39,7 +39,11 @@ def test_a_hook_that_guards_is_still_tried_for_a_threshold() -> None:
 
 @pytest.mark.parametrize(
     ("command", "case", "was_there"),
-    [("run", "a flag file", False), ("reference", "a flag file", True), ("reference", "an optional file", False)],
+    [
+        ("run", "a flag file", False),
+        ("reference", "a file by its name", True),
+        ("reference", "an optional file", False),
+    ],
 )
 def test_no_step_counts_once_a_file_has_come_or_gone(tmp_path: Path, command: str, case: str, was_there: bool) -> None:
     if was_there:

@@ -6,6 +6,7 @@ what they return is pinned.
 
 import ast
 import datetime
+import os
 import re
 import sys
 import time
@@ -33,7 +34,6 @@ _NOW_BY_DEFAULT = {time.localtime: 0, time.gmtime: 0, time.ctime: 0, time.asctim
 """With no more than so many arguments, these read the clock too."""
 _NOW = {"now", "utcnow", "today"}
 _READS_A_FILE = re.compile(r"open|read_(text|bytes|csv|json)|loadtxt|genfromtxt|fromfile")
-_ASKS_FOR_A_FILE = re.compile(r"exists|is_?(file|dir)")
 _WRITES_A_FILE = re.compile(r"save(z.*|txt|_file)?|dump|write.*|tofile|to_(csv|json)|touch|copyfile|.*download.*")
 _NOT_READ = ("torch", "transformers", "peft")
 """Their layers use none of these, and to parse them would slow every start."""
@@ -80,7 +80,7 @@ def check_outside(model: Model, index: int, run: Callable[[], object]) -> Outsid
         is_a_read = is_a_load or bool(_READS_A_FILE.fullmatch(called))
         if _is_a_clock(call, function, namespace):
             refuse_clock(called, call)
-        elif is_a_read or _ASKS_FOR_A_FILE.fullmatch(called):
+        elif is_a_read or _asks_for_a_file(call, function, namespace):
             result = result_of(flow := Flow(code, [call]))
             is_a_cache = any(map(_WRITES_A_FILE.fullmatch, flow.steered_calls))
             if result and is_checked and (is_a_read or not is_a_cache) and function in code.after_the_update:
@@ -136,6 +136,13 @@ def _way_on(job: Job, name: str) -> str:
 
 def _calls_in(code: PassCode) -> Iterator[tuple[Function, ast.Call]]:
     return ((one, node) for one in code.globals for node in ast.walk(one) if isinstance(node, ast.Call))
+
+
+def _asks_for_a_file(call: ast.Call, function: Function, namespace: dict[str, Any]) -> bool:
+    """Many a model has a helper `exists(value)`, which only compares with None."""
+    called = _value_of(call.func, function, namespace)
+    is_of_a_path = called_name(call) in ("exists", "is_file", "is_dir") and not call.args
+    return is_of_a_path or any(called is one for one in (os.path.exists, os.path.isfile, os.path.isdir))
 
 
 def _held_clocks(code: PassCode, reach: Leftovers) -> Iterator[tuple[str, Key | Item]]:
