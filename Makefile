@@ -11,7 +11,7 @@ BACKGROUND ?= $(shell echo $$(( $$(nproc) * 3 / 8 )))
 SUITE := $(BIN)/pytest -n $$(( $(JOBS) + $(BACKGROUND) )) --background $(BACKGROUND)
 QUICK := $(BIN)/pytest -n $$(nproc) --quick -q
 
-.PHONY: setup audit rehearse demo bench report bench-setup cluster-bundle storm storm-scale simulate fuzz platforms slurm test suite quick shuffled record test-cuda network-tools lint format
+.PHONY: setup audit rehearse demo bench report bench-setup cluster-bundle storm storm-scale simulate simulate-hard fuzz platforms slurm test suite quick shuffled record test-cuda network-tools lint format
 
 setup: $(READY)
 
@@ -78,6 +78,10 @@ simulate: $(READY)
 	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 1000 --first 48000000000
 	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 2000 --first 60000000000
 	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation --runs 500 --first 60500000000
+
+# 1,000 simulated hosts lose their relays, half of their number or their network, or are split.
+simulate-hard: $(READY)
+	OMP_NUM_THREADS=1 $(BIN)/python -m tests.simulation.relayed.hard_faults --hosts 1000
 
 # As root, with iproute2 and nftables. Each seed takes about 6 minutes on each store: see tests/audit/README.md.
 audit: $(READY)

@@ -171,6 +171,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [computing-on.md](computing-on.md) | Workers compute on while learners join, and while a successor gathers them. |
 | [bounded-load.md](bounded-load.md) | However many hosts arrive or return, and however slow it is, the coordinator gets no more than it can read. |
 | [faults-at-size.md](faults-at-size.md) | A layout's trial outlasts faults, few hosts keep the whole table, a late spare takes over, the relays leave the first rack, sightings keep their age, and a successor inherits the speeds. |
+| [stand-ins.md](stand-ins.md) | The hosts behind a lost relay replace it by themselves, so mass losses and splits evict no healthy worker. |
 | [control-plane.md](control-plane.md) | The coordinator's cost for each worker, and a start of 1,000 hosts at once. |
 | [large-model.md](large-model.md) | Training, moving and checkpointing a model that no host can hold. |
 | [projection.md](projection.md) | The planner's figures for 40 billion parameters on 512 and 10,000 accelerator hosts. |

@@ -47,7 +47,7 @@ A test then showed that these moves went on under a slow coordinator, so each de
 | Give the orphans longer | The dead among them would be evicted late, which breaks another promise. |
 | Appoint half of the relays late in the start | The others would carry twice the handshakes, when the margin is least. |
 
-**What is left:** the first minute of a run on 500 hosts, and the loss of nearly all hosts.
+That left the first minute of a run on 500 hosts, and the loss of nearly all hosts. [Hosts now replace their lost relays by themselves](stand-ins.md).
 
 ## What 1,000 workers on one machine showed
 

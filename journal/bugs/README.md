@@ -469,7 +469,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 |---|---|
 | [After a restore, a few unrelated flipped bits end a sound run](flips-in-repeated-steps-blame-the-job.md) | fixed |
 | [A plan for many unequal hosts takes so long that every coordinator is replaced](planning-deposes-every-coordinator.md) | fixed |
-| [In a split of a large run, the sides depose each other again and again](split-halves-depose-each-other.md) | **open** |
+| [In a split of a large run, the sides depose each other again and again](split-halves-depose-each-other.md) | fixed |
 | [Without repairs, a host's short stalls keep a long step from ever ending](hiccups-discard-every-long-step.md) | fixed |
 | [Spot checks take memory that no plan counts](spot-checks-take-memory-beyond-the-plan.md) | **open** |
 | [One flipped bit hung `--checks all`, evicted a sound learner, or was reported twice](flips-are-blamed-twice-or-hang.md) | fixed |
@@ -606,7 +606,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [One key on S3 can make a whole folder unreadable](listing-fails-for-one-key.md) | **open** |
 | [A host that stalls briefly now and then changes the layout for ever](hiccups-keep-changing-the-layout.md) | fixed |
 | [One host's thin link holds the whole run to its speed](thin-link-holds-the-run-to-its-speed.md) | fixed |
-| [The loss of all relays at once evicts healthy workers](loss-of-all-relays-evicts-healthy-workers.md) | **open** |
+| [The loss of all relays at once evicts healthy workers](loss-of-all-relays-evicts-healthy-workers.md) | fixed |
 | [A coordinator that gets too little of a core keeps the lead beside an idle host](starved-coordinator-keeps-the-lead.md) | **open** |
 | [The dashboard and `status` have small faults](small-faults-of-the-dashboard.md) | **open** |
 | [With `--wandb`, a set that a resume adds lacks its first point](followed-tracker-lacks-a-first-point.md) | **open** |

@@ -1049,6 +1049,11 @@ class Pulse(msgspec.Struct, frozen=True, array_like=True):
     """The first generation of the coordinator that the host hears, or 0."""
     age: float = 0.0
     """Seconds for which a relay has kept this."""
+    relay: str = ""
+    fled: str = ""
+    """In a run with turns: the address of the relay that the host runs, and of one that it has just left."""
+    was_orphaned: bool = False
+    """Whether it had lost all its relays then: see coordinator/regrouping.py."""
 
 
 class RollCall(_Message, frozen=True):
@@ -1091,6 +1096,10 @@ class HostHeartbeat(_Message, frozen=True, omit_defaults=True):
     pulse: Pulse = Pulse()
     watcher_address: str = ""
     """Where the host would listen as a watcher. Empty if it is behind a relay."""
+    sibling_address: str = ""
+    """Where the other hosts of its relay reach it. Empty unless the run has turns."""
+    stands_in_for: str = ""
+    """The address of a lost relay, in whose place this host has started its own."""
     sightings: Sightings | None = None
     """This and the next two are set only if the host may know something that the coordinator does not."""
     stamp: Stamp | None = None
@@ -1136,6 +1145,24 @@ class RelayState(_Message, frozen=True):
     """The first of the coordinator that the relay follows, or 0."""
     lag: float
     """The seconds for which that coordinator keeps the relay waiting."""
+
+
+class Roster(_Message, frozen=True):
+    """From a relay to the hosts behind it: their `HostHeartbeat.sibling_address`, in the order of their arrival."""
+
+    siblings: tuple[str, ...]
+
+
+class Plea(_Message, frozen=True):
+    """From a host whose relays are lost to an elder sibling, which answers with a `Referral`."""
+
+    is_urgent: bool
+    """False if it only keeps the path open."""
+
+
+class Referral(_Message, frozen=True):
+    relay: str
+    """Empty if the sender knows of no live relay yet."""
 
 
 class ShortHostHeartbeat(_Message, frozen=True):
@@ -1200,4 +1227,4 @@ _AboutTheStore = Permit | CopyShards | Written | EmergencySave | TryStore | Stor
 _AboutTheNetwork = Probe | SpeedTest | Ping | Resend
 ToWorker = Quiesce | Assign | Work | Learn | Feed | Agreed | _AboutTheNetwork | _AboutTheStore | Shutdown
 ToRelay = ToCoordinator | Inquiry
-ToHost = EventBatch | Ping | Refusal | Resend | RollCall | RelayState
+ToHost = EventBatch | Ping | Refusal | Resend | RollCall | RelayState | Roster

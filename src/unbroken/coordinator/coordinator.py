@@ -408,7 +408,7 @@ class Coordinator:
 
     def hear_host(self, heartbeat: m.HostHeartbeat) -> None:
         """Takes what a host's heartbeat says about the workers."""
-        self.mandate.hear_host(heartbeat.host)
+        self.mandate.hear_host(heartbeat.host, heartbeat.pulse)
         self.watchers.hear(heartbeat)
         self.recovery.stalls.hear_host(heartbeat)
         self.membership.hear_host(heartbeat.pulse)

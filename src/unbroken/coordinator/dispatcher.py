@@ -42,6 +42,9 @@ class Dispatcher:
         self.relays = Relays(address, candidacy.routes, candidacy.settings.fan_in, deadline)
         coordinator.rendezvous.had_relays = bool(candidacy.routes.relays)
         coordinator.rendezvous.had_turns = candidacy.routes.turns > 1
+        self._inherited_relays = candidacy.routes.relays if candidacy.routes.turns > 1 else ()
+        if self._inherited_relays:
+            coordinator.mandate.inherit_relays(self._inherited_relays)
         self.subscribers = Subscribers(generation, deadline, self._connections.send, self.relays, candidacy.hosts)
         self._routes: dict[str, RoutingId] = {}
         self._serials: dict[str, int] = {}
@@ -169,6 +172,8 @@ class Dispatcher:
     def _review_relays(self) -> None:
         resumed_at = self._membership.resumed_at if self.relays.table.turns > 1 else 0.0
         self.subscribers.review_relays(self._membership.now, resumed_at)
+        table = self.relays.table
+        self._coordinator.mandate.regrouping.note_relays(table.relays if table.turns > 1 else (), self._membership.now)
 
     def _replace_lost_relays(self) -> None:
         """Hosts that count on a dead relay cannot be watchers, so the next failover would find none."""
@@ -223,6 +228,7 @@ class Dispatcher:
             coordinator.watchers.takes_turns = self.relays.table.turns > 1
             coordinator.mandate.has_relays = bool(self.relays.table.relays)
             coordinator.hear_host(heartbeat)
+            self._account_for_inherited_relays()
             may_exit = self.hear_host(heartbeat)
             self.subscribers.time, watch = self._membership.elapsed, coordinator.watchers.answer(heartbeat)
             self.subscribers.hear(route, heartbeat, self._membership.now, present, watch, coordinator.rank, may_exit)
@@ -233,6 +239,11 @@ class Dispatcher:
                 coordinator.incident(incident)
             if coordinator.watchers.is_ready_spare(heartbeat.host) and coordinator.may_hand_over:
                 self.subscribers.invite(heartbeat.host, self._lease.revision)
+
+    def _account_for_inherited_relays(self) -> None:
+        relays, coordinator = self._inherited_relays, self._coordinator
+        if relays and coordinator.mandate.regrouping.has_word_from_all(relays, self._membership.now):
+            self._inherited_relays, coordinator.rendezvous.has_all_routes = (), True
 
     def _ping(self) -> m.Ping:
         stamp = m.Stamp(self._coordinator.config.generation, self._membership.elapsed)

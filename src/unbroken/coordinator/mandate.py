@@ -7,11 +7,13 @@ cut may keep the others from the store. Only then does it report nobody.
 """
 
 import math
+from collections.abc import Sequence
 
-from unbroken.comm.messages import Report, host_of
+from unbroken.comm.messages import Pulse, Report, host_of
 from unbroken.comm.timings import DISCOVERY_SECONDS, doubt_seconds, timeout_scale
 from unbroken.coordinator.liveness import SILENCES, Reason
 from unbroken.coordinator.membership import SILENCE, Membership
+from unbroken.coordinator.regrouping import Regrouping
 from unbroken.coordinator.sightings import TURNS
 
 # Durations, as multiples of --deadline.
@@ -31,6 +33,7 @@ _RIVAL, _MIN_RIVAL_SECONDS = 0.8, 4.0
 """So long after a cut, a coordinator that the other side has elected has written its status to the store."""
 _STRANDED = 0.55
 """A host whose relays have failed looks for the coordinator in etcd only after so long."""
+_STANDING_IN = 0.25
 _ASK_AGAIN = 0.2
 _WARNING = 0.93
 _TURN_MARGIN = 0.012
@@ -42,9 +45,7 @@ class Mandate:
         self.has_relays = False
         self._deadline, self._membership, self._doubt_seconds = deadline, membership, doubt_seconds(deadline)
         self._settling = _SETTLING * self._doubt_seconds
-        was_away = vacancy > self._settling  # For longer than an election takes.
-        self._on_trial_until = max(self._settling, SILENCE * deadline * was_away)
-        """Until then, a coordinator that most workers have not reached assumes that it won while it was cut off."""
+        self._vacancy, self._election_seconds = vacancy, self._settling
         self._confirmations, self._confirmed_at, self._is_replaceable = 0, math.inf, True
         self._doubts, self._doubted_at = 0, 0.0
         self._unconfirmed_at = self._blind_at = -math.inf
@@ -57,9 +58,23 @@ class Mandate:
         self._asked_at = self._unrivalled_at = self._rivalled_at = -math.inf
         """When the store was last asked for a rival, when it had none, and when it had one."""
         self._host_heard_at: dict[str, float] = {}
+        self.regrouping = Regrouping(deadline)
+        self._silent_hosts: int | None = None
+        """The result of `_count_silent_hosts`, until the next review."""
         self._named: set[str] = set()
         self._pause_seconds = max(_PAUSE * deadline, _MIN_PAUSE_SECONDS)
         self._paused_at = self._starved_at = -math.inf
+
+    def inherit_relays(self, relays: Sequence[str]) -> None:
+        """For a run with turns. If its relays were lost too, the election began only once others had stood in."""
+        self.regrouping.note_relays(relays, 0.0)
+        self._election_seconds += _STANDING_IN * self._deadline
+
+    @property
+    def _on_trial_until(self) -> float:
+        """Until then, a coordinator that most workers have not reached assumes that it won while it was cut off."""
+        was_away = self._vacancy > self._election_seconds
+        return max(self._settling, SILENCE * self._deadline * was_away)
 
     def hear_lease(self, confirmations: int, confirmed: bool, replaceable: bool, doubts: int) -> None:
         """`Lease` describes the arguments."""
@@ -94,12 +109,14 @@ class Mandate:
     def hear_of_a_rival(self, asked_at: float) -> None:
         self._rivalled_at = asked_at
 
-    def hear_host(self, host: str) -> None:
+    def hear_host(self, host: str, pulse: Pulse) -> None:
         self._host_heard_at[host] = self._membership.now
+        self.regrouping.hear(pulse, self._membership.now)
 
     def review(self, last_return: float) -> None:
         """Call this before evicting. `last_return` is when a worker of the previous coordinator last arrived."""
         now, (present, missing) = self._membership.now, self._membership.head_count(_IN_TOUCH * self._deadline)
+        self._silent_hosts = None if present > missing else 0
         self._gathering = now - last_return < self._doubt_seconds / 2
         self._outnumbered_since = min(self._outnumbered_since, now) if missing > present else math.inf
         self._halved_since = min(self._halved_since, now) if missing >= max(present, 1) else math.inf
@@ -122,6 +139,8 @@ class Mandate:
             return False  # A watcher's verdict may be waiting to be read.
         if self._membership.has_stalled(worker):
             return True
+        if self.regrouping.explains(max(self._membership.last_heard(worker), 0.0), now, self._count_silent_hosts):
+            return False
         if self._rivalled_at > max(self._etcd_seen_at, self._membership.last_heard(worker)):
             return False  # The worker may be training with that rival.
         may_be_searching = reason is Reason.NEVER_REPORTED and (self._membership.is_large_run or not self._was_findable)
@@ -133,6 +152,13 @@ class Mandate:
             return False
         is_unrivalled = not may_be_searching and self._unrivalled_at >= self._rival_due(worker)
         return is_unrivalled or now - self._blind_at > settling
+
+    def _count_silent_hosts(self) -> int:
+        if self._silent_hosts is None:
+            membership, recent = self._membership, self._membership.now - _IN_TOUCH * self._deadline
+            silent = (worker for worker in membership.sightings.present if membership.last_heard(worker) < recent)
+            self._silent_hosts = len(set(map(host_of, silent)))
+        return self._silent_hosts
 
     def _is_turn_of_a_watcher(self, worker: str) -> bool:
         """If the coordinator and a watcher reported at once, each host would show one event, but not all the same."""

@@ -62,8 +62,11 @@ class Relays:
         cutoff, self._reviewed_at = now - _SILENT * self._deadline, now
         able = {name: h.relay for name, (h, heard) in hosts.items() if h.relay is not None and heard > cutoff}
         self.appointed = {name for name, relay in able.items() if name in self.appointed or relay in self._inherited}
+        replaced = {name: lost for name in able if (lost := hosts[name][0].stands_in_for)}
+        self.appointed.update(replaced)
+        self._inherited.difference_update(replaced.values())
         running = {name: able[name] for name in self.appointed if able[name]}
-        self._has_heard_a_relay |= not self._inherited.isdisjoint(running.values())
+        self._has_heard_a_relay |= bool(replaced) or not self._inherited.isdisjoint(running.values())
         self._awaits_hosts &= now < self._deadline
         self._inherited = self._inherited - {*running.values()} if self._awaits_hosts else set()
         coming = max(max(size if size > FEW_HOSTS else 0, self.announced) - len(hosts), 0)

@@ -46,6 +46,8 @@ class Rendezvous:
         """Whether the previous coordinator had relays."""
         self.had_turns = False
         """Whether it had too many hosts for each to connect to it. Few of them then have a path to this one."""
+        self.has_all_routes = False
+        """Whether the hosts of each of its relays have a route to this one. They then arrive without a pause."""
         self._gathering = True
         self._config, self._membership = config, membership
         self._expected, self._remembered = 0, sum(map(len, config.speeds.values()))
@@ -146,6 +148,8 @@ class Rendezvous:
         least_wait = DISCOVERY_SECONDS
         if membership.watched_at - began < _LONG_SILENCE * deadline:
             least_wait = max(least_wait, (_UNWATCHED_WAIT_IF_LARGE if is_large else _UNWATCHED_WAIT) * deadline)
+        if self.has_all_routes:
+            least_wait = min(least_wait, self.last_return + membership.skipped + DISCOVERY_SECONDS - awaited_at)
         return max(min(began + SILENCE * deadline, self._due_if_seen(awaited_at)), awaited_at + least_wait)
 
     def _due_if_seen(self, awaited_at: float) -> float:
@@ -170,7 +174,9 @@ class Rendezvous:
         membership = self._membership
         if not self.had_relays or membership.now > _STRAGGLERS * self._config.deadline:
             return False
-        return not self._has_sightings or len(membership.awaited) > _FEW * len(membership.live)
+        if not self._has_sightings:
+            return not self.has_all_routes
+        return len(membership.awaited) > _FEW * len(membership.live)
 
     def paused(self, state_is_held: bool) -> None:
         """Waits anew if state is missing, since its holders may return together, and first arrivals are seldom all."""
@@ -241,6 +247,8 @@ class Rendezvous:
 
     def _large_run_patience(self, missing: Set[str], layout: Layout) -> float:
         """A large run's hosts look for the coordinator in turns, and some connect only after seconds."""
+        if all(worker in self._membership.sightings.gone for worker in missing):
+            return 0
         if len(missing) > _FEW * len(layout.workers):
             return self._config.deadline
         return 0 if all(map(self._is_missed, missing)) else _STRAGGLERS * self._config.deadline

@@ -12,6 +12,8 @@ from unbroken.coordinator.rendezvous import Rendezvous
 _STORE_AWAY = 2
 """By then the other side has noticed too, if the store is away for all."""
 _GATHERING = 2
+_PAUSE_WITH_TURNS = 0.5
+"""A large run's workers come relay by relay, and count as in touch only after their first answers."""
 
 
 class Side:
@@ -31,7 +33,8 @@ class Side:
 
     def rank(self, is_paused: bool, waits_for_store: bool) -> Rank:
         now, deadline, workers = self._membership.now, self._config.deadline, self._membership.count_in_touch()
-        if now < min(self._rendezvous.last_return + doubt_seconds(deadline) / 2, _GATHERING * deadline):
+        pause = _PAUSE_WITH_TURNS * deadline if self._rendezvous.had_turns else doubt_seconds(deadline) / 2
+        if now < min(self._rendezvous.last_return + pause, _GATHERING * deadline):
             workers = max(workers, self._config.inherited.workers)  # They are still arriving.
         lacks_store = waits_for_store or now - self._store_away_since > _STORE_AWAY * deadline
         return Rank(not (is_paused or waits_for_store), not lacks_store, workers, self._seniority)

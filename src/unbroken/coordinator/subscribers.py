@@ -1,5 +1,6 @@
 """Publishes the run's events to the hosts, and repeats them for a host that has missed some."""
 
+import math
 from collections import deque
 from collections.abc import Callable, Collection, Container, Mapping
 from dataclasses import dataclass
@@ -17,6 +18,8 @@ _BACKLOG, _MISSED_BYTES = 2000, 16 << 20
 """The most events that are repeated for a host, and their size. Only the history has the earlier ones."""
 _FORGET_AFTER, _ALL_FOUND = 2, 12
 """Deadlines after which a silent host is forgotten, and after which every host has found a new coordinator."""
+_ALONE, _RETURN = 0.2, 0.4
+"""Deadlines without a word from another host, and deadlines that the relays then get to be heard again."""
 _END_WAIT, _END_WAIT_WITH_RELAYS = 0.5, 0.8
 """Deadlines to wait for the hosts to acknowledge the run's last event."""
 _BATCH_SECONDS, _UNBATCHED_HOSTS = 0.075, 100
@@ -40,7 +43,7 @@ class Subscribers:
         self._backlog: deque[Event] = deque(maxlen=_BACKLOG)
         self._count = 0
         self._unsent: list[Event] = []
-        self._due = 0.0
+        self._due, self._alone_at = 0.0, -math.inf
         self.time = 0.0
         """For `EventBatch.time`."""
         self._hosts: dict[str, _Host] = {}
@@ -141,9 +144,22 @@ class Subscribers:
 
     def review_relays(self, now: float, resumed_at: float) -> None:
         """No relay counts as silent for a delay of the coordinator's own, which ended at `resumed_at`."""
+        if self._may_be_cut_off(now):
+            return
         heartbeats = {name: (host.heartbeat, max(host.heard_at, resumed_at)) for name, host in self._hosts.items()}
         self._relays.put_off_exchange(resumed_at)
         self._relays.review(heartbeats, now, self.size)
+
+    def _may_be_cut_off(self, now: float) -> bool:
+        """If no other host is heard, the network has failed, not every relay. A new table would move all hosts."""
+        table, recent = self._relays.table, now - _ALONE * self._deadline
+        if table.turns == 1 or not table.relays:
+            return False
+        heard = [host.heartbeat for host in self._hosts.values() if host.heard_at > recent]
+        if len(heard) <= 1 < self.size and now > _ALONE * self._deadline:
+            self._alone_at = now
+        has_returned = now - self._alone_at > _RETURN * self._deadline
+        return not (has_returned or any(heartbeat.stands_in_for for heartbeat in heard))
 
     def forget(self, closed: Container[bytes], now: float) -> None:
         """Forgets hosts that are silent or have no open route. A host that changes relays closes only one of two."""

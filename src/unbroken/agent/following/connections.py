@@ -23,6 +23,10 @@ _IN_FULL = 0.25
 """After this share of the deadline, the next heartbeat is a full one. The coordinator gives a host up after 0.4."""
 _WATCHER_S_TABLE = 0.09
 """Deadlines. In a large run, a watcher's whole table goes only with its regular heartbeats."""
+_FLIGHT = 1.5
+"""Deadlines for which a host's pulse names the relay that it has left."""
+_STANDS_IN = 1
+"""Deadlines. A host stops standing in if no sibling has used its relay for so long."""
 
 
 class AgentConnections:
@@ -53,11 +57,15 @@ class AgentConnections:
         self._lines: dict[str, Connection[m.ToHost]] = {}
         self._relay: RelayProcess | None = None
         self._roll_calls = RollCalls(self.watcher, network, self.poller, *listen(network), settings.deadline)
+        self._siblings = self._roll_calls.siblings
+        self._stands_in_for, self._stood_in_at = "", 0.0
+        """The lost relay that this host's replaces, until a coordinator lists that. And when it was last in use."""
+        self._fled, self._fled_at, self._orphaned_at = "", -math.inf, -math.inf
         self._called_at = -math.inf  # When a relay last passed on a roll call.
         self._gist: object = None  # What the last full heartbeat said, and where it went.
         self._sent_in_full_at = 0.0
         self._sightings_sent: tuple[object, float] = None, 0.0  # Where the whole table last went, and when.
-        self._overdue = False
+        self._overdue = self._has_had_turns = False
         self._tried: list[str] = []  # The relays that got the last heartbeat.
         self._has_turn = False  # Whether a host of a large run, which could use relays, may now dial the coordinator.
         self._answered = 0.0
@@ -82,7 +90,12 @@ class AgentConnections:
 
     @property
     def relaying(self) -> bool:
-        return self._relay is not None and self._relay.address in self.relays
+        return self._relays_in(self.table)
+
+    @property
+    def is_last_sibling(self) -> bool:
+        """Whether this host has just lost its relays and all its siblings, so that only etcd can name a relay."""
+        return self._siblings.has_no_elder
 
     @property
     def in_use(self) -> bool:
@@ -104,11 +117,20 @@ class AgentConnections:
         return self.table.turns > 1 and not (is_one_of_the_few or self._needs_direct_route(self.table))
 
     def learn(self, table: m.RouteTable) -> None:
-        """Takes a table from etcd or the store. The hosts of a small run get theirs from the coordinator itself."""
+        """Takes a table from etcd or the store. The hosts of a small run get theirs from the coordinator itself.
+
+        That table may be from the other side of a split. So no host gives up a relay for it that still serves it.
+        """
+        is_served = self.relaying or not (self.is_direct or self._selector.is_unserved)
+        if self.table.turns > 1 and is_served:
+            return
         if table.edition != self.table.edition and max(table.turns, self.table.turns) > 1:
             self._selector.choose(table, self._needs_direct_route(table))
             self.heartbeat_due = True
             self._update_sockets()
+
+    def note_etcd(self, now: float) -> None:
+        self._selector.note_network(now)
 
     def note_own_coordinator(self, address: str) -> None:
         """etcd may have shown its table a moment earlier, when this host still took it for another's."""
@@ -124,6 +146,9 @@ class AgentConnections:
         selector, watcher, self.heartbeat_due = self._selector, self.watcher, False
         heartbeat = msgspec.structs.replace(heartbeat, relay=self._relay_offer(), ways=selector.known.edition)
         stays_direct = selector.known.edition and not (selector.relays or self._takes_turns)
+        if selector.known.turns > 1 and selector.relays:
+            heartbeat = msgspec.structs.replace(heartbeat, sibling_address=self._roll_calls.address)
+        heartbeat = msgspec.structs.replace(heartbeat, stands_in_for=self._stands_in_for)
         heartbeat = watcher.add_to(heartbeat, self._roll_calls.address if stays_direct else "", is_lost)
         heartbeat = self._without_repeated_sightings(heartbeat, now)
         self._tried = selector.to_try(now, now - self._answered)
@@ -172,6 +197,9 @@ class AgentConnections:
                     self._selector.hear_relay(address, message, now)
                     is_untried = len(self._tried) < len(self._selector.to_try(now, now - self._answered))
                     self.heartbeat_due |= is_untried
+                elif isinstance(message, m.Roster):
+                    if address == self._selector.address or address in self._selector.relays[:1]:
+                        self._siblings.meet(message.siblings)
                 elif isinstance(message, m.RollCall):  # The relay has answered it.
                     self.watcher.answer(message)
                     self._called_at = now
@@ -180,7 +208,56 @@ class AgentConnections:
 
     def tend_roll_calls(self, now: float, is_lost: bool) -> None:
         is_unrelayed = now - max(self._answered, self._called_at) > _UNRELAYED * self._settings.deadline
-        self._roll_calls.tend(self._relay, (self.is_direct or is_unrelayed) and self.may_dial, is_lost)
+        may_stand_in = bool(self._stands_in_for) or self._siblings.is_eldest
+        answers_directly = may_stand_in or ((self.is_direct or is_unrelayed) and self.may_dial)
+        self._roll_calls.tend(self._relay, answers_directly, is_lost)
+        self._has_had_turns |= self.table.turns > 1
+        if self._has_had_turns:
+            self._tend_siblings(now)
+            self._tell_the_watcher(now)
+
+    def _tell_the_watcher(self, now: float) -> None:
+        has_turns, long_ago = self.table.turns > 1, now - _FLIGHT * self._settings.deadline
+        if fled := self._selector.fled or self._stands_in_for:
+            self._fled, self._fled_at, self._selector.fled = fled, now, ""
+        own = self._relay.address if self._relay and self.relaying else ""
+        fled = self._fled if self._fled_at > long_ago else ""
+        pulse = m.Pulse(relay=own, fled=fled, was_orphaned=bool(fled) and self._orphaned_at > long_ago)
+        self.watcher.route_pulse = pulse if has_turns else m.Pulse()
+        if self.watcher.is_appointed:
+            self.watcher.regrouping.note_relays(self.relays, self.watcher.now)
+
+    def _tend_siblings(self, now: float) -> None:
+        selector, siblings = self._selector, self._siblings
+        if self._stands_in_for:
+            self._review_standing_in(now)
+        is_relayed = self.table.turns > 1 and not (self.is_direct or self._needs_direct_route(self.table))
+        relay = selector.live_relay(now, now - self._answered) if is_relayed else ""
+        siblings.tend(now, is_relayed, is_orphan=is_relayed and not relay)
+        if is_relayed and not relay:
+            self._orphaned_at = now
+            relay = siblings.referral if siblings.referral != selector.address else ""
+        if relay and relay != selector.address:
+            selector.flee_to(relay, now)
+            self.connect(self.coordinator)
+        if siblings.must_stand_in and self.may_relay:
+            self._stands_in_for, self._stood_in_at = selector.address, now
+            self._relay = self._relay or self._start_relay()
+            self._relay.follow(m.Route(self.table.coordinator, self.route.generation) if self.route else None)
+            selector.choose(self.table, alone=True)
+            self.connect(self.table.coordinator)
+        if self._relay and self.relaying:
+            siblings.answer(self._relay.address)
+        elif relay or (is_relayed and self.may_relay):  # Otherwise a younger sibling must stand in.
+            siblings.answer(relay)
+
+    def _review_standing_in(self, now: float) -> None:
+        self._stood_in_at = now if self.in_use else self._stood_in_at
+        is_idle = now - self._stood_in_at > _STANDS_IN * self._settings.deadline
+        if is_idle or not (self._relay and self.may_relay):
+            self._stands_in_for = ""
+            self._selector.choose(self.table, self._needs_direct_route(self.table))
+            self.connect(self.coordinator)
 
     def answered(self, address: str, batch: m.EventBatch, now: float) -> bool:
         """Updates the route from a batch that arrived from `address`. False if the batch is outdated."""
@@ -192,6 +269,8 @@ class AgentConnections:
             return True
         if batch.ways:
             selector.choose(batch.ways, self._needs_direct_route(batch.ways))
+            if self._relay and self._relay.address in batch.ways.relays:
+                self._stands_in_for = ""
             self.heartbeat_due = True
         selector.answered(route, direct, now - (self._answered or now))
         self._answered = now if selector.taken == route else self._answered or now
@@ -239,8 +318,11 @@ class AgentConnections:
 
     def _needs_direct_route(self, table: m.RouteTable) -> bool:
         """The hosts that will elect the next coordinator connect directly, so that they notice its loss first."""
-        relaying = self._relay is not None and self._relay.address in table.relays
-        return relaying or self.coordinating or table.coordinator == self.own_coordinator or not self._settings.workers
+        is_coordinator = self.coordinating or table.coordinator == self.own_coordinator
+        return self._relays_in(table) or is_coordinator or not self._settings.workers
+
+    def _relays_in(self, table: m.RouteTable) -> bool:
+        return bool(self._stands_in_for) or (self._relay is not None and self._relay.address in table.relays)
 
     def _route_for_stragglers(self, route: m.Route) -> m.Route | None:
         """A relay that has been replaced keeps serving the hosts that have not heard of the change."""

@@ -139,7 +139,10 @@ class CoordinatorClient:
         jitter = 0 if self.connections.relaying or self.connections.coordinating else self.connections.jitter
         has_workers = self._candidacy.settings.workers > 0
         is_cold = bool(self._watcher.watchers) and not self._has_open_paths
-        return backoff(self.hosts, jitter, has_workers, self._deadline, self._watcher.is_appointed, is_cold)
+        # After an outage of the network, all hosts would poll so often. Their workers' deadline is over by then.
+        needs_a_relay = self.connections.is_last_sibling and self.silence < self._deadline
+        is_watcher = self._watcher.is_appointed
+        return backoff(self.hosts, jitter, has_workers, self._deadline, is_watcher, is_cold, needs_a_relay)
 
     @property
     def _has_open_paths(self) -> bool:
@@ -441,6 +444,7 @@ class CoordinatorClient:
         if not self._lost.is_set():
             return None
         claim = leadership.claim
+        self.connections.note_etcd(self._now)
         if claim is None and self._incumbent and self.silence < min(self._deadline, _INCUMBENT_SECONDS):
             return self._connect(self._incumbent)
         if claim is not None:

@@ -30,11 +30,13 @@ def backoff(
     deadline: float,
     is_watcher: bool = False,
     has_cold_paths: bool = False,
+    needs_a_relay: bool = False,
 ) -> ElectionBackoff:
     """`jitter` is in [0, 1). A host without workers goes first, since a large run's coordinator slows workers down.
 
     A watcher goes next. Every relay keeps its path to the watchers open, so no first packet to that winner is slow.
     A host that `has_cold_paths` comes after them, even if it has no workers.
+    One that `needs_a_relay`, which only etcd can name, polls as soon as they do.
     """
     if hosts <= _SMALL_RUN or not (has_workers or has_cold_paths):
         return ElectionBackoff()
@@ -44,4 +46,6 @@ def backoff(
         return ElectionBackoff(_ELECTION_SECONDS, 0.1, _ELECTION_SECONDS)
     interval = hosts / _POLLS_PER_SECOND
     wait = next((deadlines for most, deadlines in _LATER_WAVES if jitter * hosts < most), 1)
+    if needs_a_relay:
+        return ElectionBackoff(0.0, _ELECTION_SECONDS / 2, wait * deadline)
     return ElectionBackoff(2 * _ELECTION_SECONDS + jitter * interval, interval, wait * deadline)

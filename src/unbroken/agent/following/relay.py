@@ -36,6 +36,7 @@ _PAUSE, _BACKLOG = 0.15, 0.02  # After a pause this long, reports are treated as
 _REPORT_LASTS = 0.12  # A worker that runs has sent a newer report or a heartbeat by then.
 _PULSE_LASTS = 0.25
 _CALL_INTERVAL = 0.15  # The least time between two roll calls that are passed on to the hosts, unless one has news.
+_ROSTER_INTERVAL, _SIBLING_LASTS = 0.2, 0.5
 _IDLE_LIMIT = 4  # A relay that is neither listed nor used exits after this long.
 
 
@@ -116,6 +117,8 @@ class Relay:
         self._pulses: dict[RoutingId, tuple[m.Pulse, float]] = {}
         self._announced: set[tuple[str, str]] = set()
         """The workers and keys of the evictions that the hosts were last told of."""
+        self._siblings: dict[RoutingId, str] = {}
+        self._roster, self._roster_at = m.Roster(()), -math.inf
 
     @property
     def in_use(self) -> bool:
@@ -159,6 +162,7 @@ class Relay:
             self._bundler.forget_reports()
             self._pulses.clear()
         self._send_upward(self._now)
+        self._send_roster(self._now)
 
     def answer(self, call: m.RollCall, now: float) -> m.Attendance:
         """Also passes some calls on, so that the hosts learn of evictions, and that this relay answers for them."""
@@ -194,10 +198,25 @@ class Relay:
                 self._heard_at[client] = now
             if isinstance(message, m.HostHeartbeat | m.ShortHostHeartbeat | m.Inquiry):
                 self._pulses[client] = message.pulse, self._now
+            if isinstance(message, m.HostHeartbeat) and message.sibling_address:
+                self._siblings[client] = message.sibling_address
         for client in self._listener.closed(now, _RESEND):
             if self._heard_at.pop(client, None) is not None:
                 self._bundler.close(client, now)
             self._pulses.pop(client, None)
+            self._siblings.pop(client, None)
+
+    def _send_roster(self, now: float) -> None:
+        """A host that has moved to another relay stays connected to this one, but sends it no more heartbeats."""
+        if now - self._roster_at < _ROSTER_INTERVAL * self._deadline:
+            return
+        recent = now - _SIBLING_LASTS * self._deadline
+        siblings = {client: address for client, address in self._siblings.items() if self._heard_at[client] > recent}
+        known, self._roster, self._roster_at = self._roster, m.Roster(tuple(siblings.values())), now
+        if self._roster != known:
+            data = pack(self._roster)
+            for client in siblings:
+                self._listener.send(client, data)
 
     def _reply(self, client: RoutingId, message: m.RelayState | m.Proof) -> None:
         self._listener.send(client, encode(message))

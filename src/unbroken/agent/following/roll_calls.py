@@ -1,10 +1,14 @@
-"""The sockets that carry the roll calls of watcher.py. They stay open, and are idle while a coordinator is healthy."""
+"""The sockets that carry the roll calls of watcher.py. They stay open, and are idle while a coordinator is healthy.
+
+A host has one listener for other hosts, so the pleas of siblings.py arrive here too.
+"""
 
 import math
 
 import zmq
 
 from unbroken.agent.following.relay import RelayProcess
+from unbroken.agent.following.siblings import Siblings
 from unbroken.agent.following.watcher import Watcher
 from unbroken.comm import messages as m
 from unbroken.comm.listener import Listener
@@ -25,7 +29,8 @@ class RollCalls:
     ) -> None:
         self.address = address
         self._watcher, self._network, self._poller, self._listener = watcher, network, poller, listener
-        self._codec = Codec[m.Attendance](m.Attendance)
+        self._codec = Codec[m.Attendance | m.Plea](m.Attendance | m.Plea)
+        self.siblings = Siblings(address, network, poller, lambda to, what: listener.send(to, encode(what)), deadline)
         self._lines: dict[str, StandbyConnection[m.RollCall]] = {}
         self._used_at: dict[str, float] = {}
         self._expected_since = math.inf
@@ -42,9 +47,12 @@ class RollCalls:
                 if relay:
                     relay.call_roll(call)
         self._dial(watcher.answers_to - {self.address} if answers_directly else set())
-        for _, data in listener.receive(_BATCH):
-            if (attendance := self._codec.decode(data)) and attendance.pulses:
-                watcher.hear(attendance)
+        for route, data in listener.receive(_BATCH):
+            message = self._codec.decode(data)
+            if isinstance(message, m.Plea):
+                self.siblings.hear_plea(route, message)
+            elif message and message.pulses:
+                watcher.hear(message)
         for attendance in relay.take_attendances() if relay else ():
             if attendance.watcher == self.address:
                 watcher.hear(attendance)

@@ -3,8 +3,9 @@
 A host keeps its route while answers arrive on it. When they stop, it asks its relays how they fare, which they answer
 themselves, and it moves only to one that fares better. So a slow coordinator gets no further message or connection.
 
-In a run that is too large for all hosts to connect to the coordinator, a host that has no live relay must wait for its
-*turn*. A turn lasts for a deadline, and is shared by about as many hosts as one relay serves.
+In a run that is too large for all hosts to connect to the coordinator, a host that has no live relay asks its siblings
+for one (siblings.py). Failing that, it must wait for its *turn*. A turn lasts for a deadline, and is shared by about as
+many hosts as one relay serves.
 """
 
 import hashlib
@@ -21,6 +22,8 @@ _PROMPT = 0.03
 _MUTE = 0.08
 """A relay that leaves an `Inquiry` unanswered for so long is taken for dead."""
 _STATE_LASTS = 0.25
+_REFUGE_LASTS = 3
+"""A host that has fled a lost relay keeps its new one for up to twice so long. Tables list the lost for a while."""
 _HOPELESS = 2
 """A relay that has waited for the coordinator for so long is no better than a dead one."""
 
@@ -69,6 +72,8 @@ class RouteSelector:
         """This host's relays, the preferred one first. Empty in a small run, or if the host must connect directly."""
         self.taken: m.Route | None = None  # The current route.
         self.is_direct = True  # Whether the current route is direct.
+        self.fled = ""
+        """A relay that this host has just left for its silence. The reader clears it."""
         self._host, self._jitter, self._deadline = host, jitter, deadline
         self._dropped: set[str] = set()
         self._keepalive_at = 0.0
@@ -77,19 +82,50 @@ class RouteSelector:
         self._states: dict[str, tuple[m.RelayState, float]] = {}
         """Each relay's last answer, and when that came."""
         self._unserved_since, self._is_alone = math.inf, False
+        self._refuge, self._refuge_until = "", math.inf
+        self._online_since = math.inf
+        """Since when the current route has been silent, although the host's network works."""
 
     @property
     def address(self) -> str:
         return self.taken.address if self.taken else ""
 
+    @property
+    def is_unserved(self) -> bool:
+        """Whether none of its relays lived and had hope of a coordinator, at the last `review`."""
+        return self._unserved_since < math.inf
+
     def choose(self, known: m.RouteTable, alone: bool) -> None:
         """Picks the relays, or none if `alone`."""
         self.known, self._is_alone = known, alone
-        chosen = () if alone else _ranked(known.relays, self._host)[: self._usual_relays]
+        ranked = _ranked(known.relays, self._host)
+        if self._refuge:
+            ranked = self._refuge, *(relay for relay in ranked if relay != self._refuge)
+        chosen = () if alone else ranked[: self._usual_relays]
         if set(chosen) != set(self.relays):
             self._keepalive_at = 0.0  # A relay announces a new coordinator only to hosts that it has heard from.
         self.relays = chosen
         self._forget_others()
+
+    def flee_to(self, relay: str, now: float) -> None:
+        """Moves to a relay that is known to live, even if that has no coordinator. The workers can then connect."""
+        self.fled = self.address
+        self._refuge, self._refuge_until = relay, now + _REFUGE_LASTS * (1 + self._jitter) * self._deadline
+        self.relays = (relay, *(other for other in self.relays if other != relay))[: self._usual_relays]
+        self.taken = m.Route(relay, self.taken.generation) if self.taken else None
+        self._dropped.discard(relay)
+        self._asked_at.pop(relay, None)
+        self._forget_others()
+
+    def _has_lost(self, relay: str, now: float) -> bool:
+        return relay in self._dropped or now - self._asked_at.get(relay, now) > _MUTE * self._deadline
+
+    def live_relay(self, now: float, silence: float) -> str:
+        """The current one, or else another that has just shown that it lives. Empty if there is none."""
+        if not (self._is_suspected(silence) and self._has_lost(self.address, now)):
+            return self.address
+        others = (relay for relay in self.relays if self._state(relay, now) and not self._has_lost(relay, now))
+        return next(others, "")
 
     def to_ask(self, now: float, silence: float) -> list[str]:
         """The relays that get an `Inquiry` with the next heartbeat."""
@@ -133,6 +169,9 @@ class RouteSelector:
                 # Demote a failed relay, which may answer at times.
                 others = sorted(self.relays, key=lambda relay: (relay != route.address, relay == self.address))
                 self.relays = tuple(others)
+                self._refuge = self._refuge and route.address
+            if not self.is_direct and route.address != self.address and self._is_suspected(silence):
+                self.fled = self.address
             self.taken, self.is_direct, self._unserved_since = route, direct, math.inf
             self.relays = self.relays[: self._usual_relays]
             self._forget_others()
@@ -146,14 +185,27 @@ class RouteSelector:
         relays = (*self.relays, self.address) if keeps_its_relay else self.relays
         return self._dropped.issuperset(relays) or silence > (_STRANDED + _SPREAD * self._jitter) * self._deadline
 
+    def note_network(self, now: float) -> None:
+        """Something has answered this host, so its own network works."""
+        self._online_since = min(self._online_since, now)
+
     def review(self, now: float, silence: float) -> bool:
         """For a host of a large run that has no direct route. Returns whether it may dial the coordinator now."""
+        if now > self._refuge_until and not self._is_suspected(silence):
+            self._refuge, self._refuge_until = "", math.inf
+            self.choose(self.known, self._is_alone)
         states = (state for relay in self._states if (state := self._state(relay, now)))
         is_stranded = self.stranded(silence)
         is_unserved = is_stranded and all(state.lag >= _HOPELESS * self._deadline for state in states)
         # A host's last live relay may be cut off from the coordinator. Only another relay can show that.
         needs_more = is_unserved or (is_stranded and sum(bool(self._state(relay, now)) for relay in self.relays) < 2)
-        if needs_more and len(self.relays) < min(_LAST_RESORTS, len(self.known.relays)):
+        if not self._is_suspected(silence):
+            self._online_since = math.inf
+        elif any(self._state(relay, now) for relay in self._states):
+            self.note_network(now)
+        # When an outage ends, its own relays are about to answer. All hosts would dial nine, and keep those from it.
+        is_online = now - self._online_since > _MUTE * self._deadline
+        if needs_more and is_online and len(self.relays) < min(_LAST_RESORTS, len(self.known.relays)):
             self.relays = tuple(dict.fromkeys(self.relays + _ranked(self.known.relays, self._host)))[:_LAST_RESORTS]
         if not is_unserved:
             self._unserved_since = math.inf
@@ -184,9 +236,9 @@ class RouteSelector:
         is_prompt = state.lag < _PROMPT * self._deadline
         if own not in self._dropped and silence <= _OVERDUE * self._deadline:
             return is_prompt and state.generation > generation > 0
-        own_state, is_mute = self._state(own, now), now - self._asked_at.get(own, now) > _MUTE * self._deadline
-        if is_prompt or is_mute or own in self._dropped or own == self.known.coordinator:
+        if is_prompt or self._has_lost(own, now) or own == self.known.coordinator:
             return True
+        own_state = self._state(own, now)
         return own_state is not None and 2 * state.lag + _OVERDUE * self._deadline < own_state.lag
 
     def _leads_alike(self, route: m.Route) -> bool:

@@ -17,6 +17,7 @@ from unbroken.agent.following.notices import NoticeBoard
 from unbroken.comm import messages as m
 from unbroken.coordinator.election import Notice
 from unbroken.coordinator.liveness import Reason
+from unbroken.coordinator.regrouping import Regrouping
 from unbroken.coordinator.sightings import TURNS, UNSEEN, Attention, SightingTable, has_ended
 from unbroken.events import Evicted
 
@@ -90,6 +91,11 @@ class Watcher:
         """By watcher's address: `RollCall.side` of its last call, and when that came."""
         self._unannounced: list[str] = []
         """The workers that this host has evicted since its last roll call."""
+        self.regrouping = Regrouping(deadline)
+        self._silent_hosts: int | None = 0
+        """The result of `_count_silent_hosts`, until the next tick."""
+        self.route_pulse = m.Pulse()
+        """The part of `pulse` that is about relays."""
 
     def tick(self, now: float, wall: float, silences: dict[str, float], hung_calls: Mapping[str, str]) -> None:
         """`now` is a monotonic clock's. `silences` says for how long each living worker of this host has not run."""
@@ -97,9 +103,11 @@ class Watcher:
         self._hung_since = {worker: self._hung_since.get(worker, now) for worker in hung_calls}
         self._evict_own_workers(hung_calls)
         self.board.tick(now, is_astray := self._is_astray)
+        self._silent_hosts = 0
         if not self.is_calling:
             self._attention.note_presence(now)
         elif self._has_quorum():
+            self._silent_hosts = None
             self._attention.note_presence(now)
             self._take_pulse(self.pulse, now)
             self._evict_the_unseen()
@@ -131,7 +139,7 @@ class Watcher:
 
     @property
     def pulse(self) -> m.Pulse:
-        return m.Pulse(self._host, self._own_silences, self._following)
+        return replace(self.route_pulse, host=self._host, silences=self._own_silences, following=self._following)
 
     # The coordinator.
 
@@ -308,6 +316,7 @@ class Watcher:
         for worker, silence in pulse.silences.items():
             if silence < RUNNING * self._deadline:
                 self.table.see(worker, time - pulse.age - silence)
+        self.regrouping.hear(pulse, self.now)
         own = self._coordinator.generation if self.now - self._heard_at < _MISSING * self._deadline else 0
         if pulse.following not in (0, own):  # That coordinator may be seeing the workers that this watcher misses.
             self._led_elsewhere.add(pulse.host)
@@ -353,7 +362,13 @@ class Watcher:
     def _may_judge(self, worker: str) -> bool:
         """A table that came late makes a new worker look long unseen, so a few roll calls must come first."""
         is_new = self.now - self.table.merged_at[worker] < max(_ANSWER_LASTS * self._deadline, _RECONNECTION_SECONDS)
-        return not is_new and m.host_of(worker) not in self._led_elsewhere
+        is_explained = self.regrouping.explains(self.table.present[worker].time, self.now, self._count_silent_hosts)
+        return not (is_new or is_explained) and m.host_of(worker) not in self._led_elsewhere
+
+    def _count_silent_hosts(self) -> int:
+        if self._silent_hosts is None:
+            self._silent_hosts = len(set(map(m.host_of, self._unseen_for(_MISSING))))
+        return self._silent_hosts
 
     def _evict(self, worker: str, reason: str) -> None:
         self._evictions.append(self.table.evict(worker, reason, self.now, self._wall))

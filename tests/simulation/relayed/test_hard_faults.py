@@ -1,0 +1,65 @@
+"""Runs with so many hosts that these may dial a coordinator only in turns. `make simulate-hard` has 1,000."""
+
+import pytest
+
+from tests.simulation.relayed.hard_faults import FAULTS, LOSSES, lose, relays, training
+from tests.simulation.script import JITTERS
+from tests.simulation.test_known_issues import happens
+from tests.simulation.world import DEADLINE
+from unbroken.agent.following.siblings import Siblings
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_a_large_run_outlives_a_hard_fault(fault: str) -> None:
+    FAULTS[fault](training(hosts=60, fan_in=24, quota=8))
+
+
+@pytest.mark.parametrize("seed", JITTERS)
+def test_the_larger_side_of_a_split_keeps_the_lead_once_it_has_won_it(seed: int) -> None:
+    """Both sides reach etcd and the store."""
+    crowd = training(48, seed, fan_in=12)
+    crowd.declare("partition")
+    hosts = [host.name for host in crowd.run.hosts]
+    smaller, larger = hosts[:25], hosts[25:]  # The first two have no workers.
+    crowd.cut(smaller, larger)
+    crowd.until(lambda: crowd.leader.host in larger, within=4 * DEADLINE)
+    assert not happens(crowd, lambda: crowd.leader.host in smaller, within=4 * DEADLINE)
+
+
+@pytest.mark.parametrize("seed", JITTERS)
+def test_no_healthy_worker_is_evicted_although_the_coordinator_and_all_relays_are_lost(seed: int) -> None:
+    crowd = training(80, seed, fan_in=32, speed=0.5)
+    crowd.lose([crowd.leader.home, *relays(crowd)])
+    crowd.wait(2 * DEADLINE)
+
+
+@pytest.mark.parametrize("loss", ["all relays", "the coordinator and all relays"])
+def test_hosts_whose_stand_in_is_slow_to_get_through_are_not_evicted(loss: str) -> None:
+    """As on a network where a first packet can take seconds. The lost workers' events then come late."""
+    crowd = training(hosts=60, fan_in=24, quota=8)
+    lost = LOSSES[loss](crowd)
+    slow = [host.name for host in crowd.run.hosts if host.followed.address == lost[-1].thread.address]
+    workers = {worker.name for host in lost for worker in host.workers}
+    crowd.run.checks.promise._judge = crowd.run.checks.look_for_the_dead = lambda _: None
+    crowd.lose(lost)
+    heal = crowd.cut(slow, [host.name for host in crowd.run.hosts if host.name not in slow])
+    crowd.wait(0.95 * DEADLINE)
+    heal()
+    crowd.wait(0.6 * DEADLINE)
+    assert crowd.evicted() == workers
+
+
+def test_the_stand_ins_may_be_lost_in_their_turn() -> None:
+    crowd = training(hosts=60, fan_in=24, quota=8)
+    lose(crowd, relays)
+    known, lost = crowd.evicted(), relays(crowd)
+    crowd.lose(lost)
+    crowd.wait(1.5 * DEADLINE)
+    assert crowd.evicted() - known == {f"{host.name}-0-0" for host in lost}
+
+
+def test_no_host_stands_in_for_relays_that_merely_lack_a_coordinator(monkeypatch: pytest.MonkeyPatch) -> None:
+    crowd = training(hosts=60, fan_in=24)
+    monkeypatch.setattr(Siblings, "hear_plea", lambda _, __, plea: plea.is_urgent and pytest.fail("an orphan"))
+    crowd.lose([crowd.leader.home])
+    crowd.wait(DEADLINE)
