@@ -6,6 +6,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from types import SimpleNamespace
+from typing import Any
 
 import pytest
 import torch
@@ -19,7 +20,7 @@ from tests.jobs import late_modules, ordinary
 from tests.jobs.modules import WIDTH, Base, Block, Output
 from tests.support import inprocess
 from unbroken import at_step, current_step
-from unbroken.errors import Refused, UnbrokenError
+from unbroken.errors import UnbrokenError
 from unbroken.numerics.outputs import checked_outputs
 
 
@@ -297,31 +298,92 @@ def test_what_no_log_can_carry_stops_the_run(model: Callable[[], Base], reason: 
         inprocess.train(job)
 
 
+WAYS_TO_LEAVE_A_VALUE: dict[str, Callable[[Any, Tensor, Any], object]] = {
+    "queue": lambda shared, x, _: shared.losses.put(x.square().mean()),
+    "number in a queue": lambda shared, x, _: shared.losses.put(x.square().mean().item()),
+    "simple queue": lambda shared, x, _: shared.others.put(x.square().mean()),
+    "given queue": lambda shared, x, given: given.put(x.square().mean()),
+    "long list": lambda shared, x, _: shared.history.append(x.square().mean()),
+}
+
+
 class LeavesAValueUnseen(Base):
     class Inner(Block):
-        def forward(self, x: Tensor) -> Tensor:
-            is_rare = len(x) == 1 and current_step() == 2
-            if is_rare and self.way == "queue":
-                self.shared.losses.put(x.square().mean())
-            if is_rare and self.way == "number":
-                x = x / self.shared.size
-            self.shared.size = x.std().item() + 1
+        def forward(self, x: Tensor, given: Any) -> Tensor:
+            if len(x) == 1 and current_step() == 2:
+                WAYS_TO_LEAVE_A_VALUE[self.way](self.shared, x, given)
             return super().forward(x)
 
     def __init__(self, way: str) -> None:
         super().__init__(self.Inner)
-        self.shared = SimpleNamespace(losses=queue.Queue(), size=1.0)
+        self.shared = SimpleNamespace(losses=queue.Queue(), others=queue.SimpleQueue(), history=[0.0] * 1000)
         for block in self.blocks:
             block.way, block.shared = way, self.shared
 
     def forward(self, tokens: Tensor) -> Output:
-        self.shared.size = 1.0
-        logits, losses = super().forward(tokens), self.shared.losses
-        return Output(logits, sum(losses.get() for _ in range(losses.qsize())))
+        x, given, shared = self.embed(tokens), queue.LifoQueue(), self.shared
+        for block in self.blocks:
+            x = block(x, given)
+        terms = [one.get() for one in (shared.losses, shared.others, given) for _ in range(one.qsize())]
+        terms, shared.history[1000:] = terms + shared.history[1000:], []
+        return Output(self.head(x), sum(terms))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/block-leaves-a-value-unseen.md")
-@pytest.mark.parametrize("way", ["queue", "number"])
-def test_a_late_value_that_no_layer_watches_is_carried_or_refused(way: str) -> None:
-    with suppress(Refused):
-        assert_follows_its_plain_loop(job_with(partial(ordinary.seeded, partial(LeavesAValueUnseen, way))))
+@pytest.mark.parametrize("way", WAYS_TO_LEAVE_A_VALUE)
+def test_a_late_value_in_an_object_that_no_layer_can_pass_on_stops_the_run(way: str) -> None:
+    job = cut(job_with(partial(LeavesAValueUnseen, way)))
+    with pytest.raises(UnbrokenError, match=r"blocks\.0 leaves a value in .* that no layer can pass on"):
+        inprocess.train(job)
+
+
+class SharesANumber(Base):
+    """Each block notes a value. For a rare batch, it uses the one before."""
+
+    class Inner(Block):
+        def forward(self, x: Tensor) -> Tensor:
+            shared, size = self.shared, x.std().item() + 1
+            if len(x) == 1 and current_step() == 2:
+                x = self.use(x)
+            shared.size, shared.sizes["last"], shared.spread = size, size, x.detach().std()
+            shared.so_far.append(size)
+            self.own_size = size
+            return super().forward(x)
+
+        def use(self, x: Tensor) -> Tensor:
+            match self.way:
+                case "number":
+                    return x / self.shared.size
+                case "branch":
+                    return x * 2 if self.shared.size > 1.5 else x
+                case "dictionary":
+                    return x / self.shared.sizes["last"]
+                case "list":
+                    return x / self.shared.so_far[-1]
+                case "tensor":
+                    return x / self.shared.spread
+                case "neighbour":
+                    return x / self.before[0].own_size if self.before else x
+            return x
+
+    def __init__(self, way: str) -> None:
+        super().__init__(self.Inner)
+        self.shared = SimpleNamespace(size=1.0, sizes={"last": 1.0}, so_far=[], spread=1.0)
+        for number, block in enumerate(self.blocks):
+            block.way, block.shared, block.own_size = way, self.shared, 1.0
+            block.before = list(self.blocks[:number][-1:]) if way == "neighbour" else []
+
+    def forward(self, tokens: Tensor) -> Tensor:
+        shared = self.shared
+        shared.size, shared.sizes["last"], shared.so_far[:], shared.spread = 1.0, 1.0, [1.0], 1.0
+        return super().forward(tokens)
+
+
+@pytest.mark.parametrize("way", ["number", "branch", "dictionary", "list", "tensor", "neighbour"])
+def test_a_late_use_of_what_an_earlier_block_has_noted_stops_the_run(way: str) -> None:
+    job = cut(job_with(partial(SharesANumber, way)))
+    with pytest.raises(UnbrokenError, match="which only another layer has set"):
+        inprocess.train(job)
+
+
+def test_blocks_that_never_use_such_a_note_train() -> None:
+    assert_follows_its_plain_loop(job_with(partial(ordinary.seeded, partial(SharesANumber, ""))))

@@ -8,15 +8,16 @@ from torch.utils.data import default_collate
 
 import unbroken
 from tests.jobs import modules
-from unbroken.cutting.finding import find_outline, with_layers
+from unbroken.cutting.finding import with_layers
 from unbroken.job import Job
 from unbroken.numerics.model import empty_model
 from unbroken.numerics.own_names import OWN_NAMES
+from unbroken.preflight.cuts import find_cuts
 
 
 def cut(job: Job) -> Job:
     gc.freeze()  # As in the preflight's process.
-    return with_layers(job, find_outline(empty_model(job)))
+    return with_layers(job, find_cuts(empty_model(job)))
 
 
 def initial_state(job: Job) -> dict[str, torch.Tensor]:

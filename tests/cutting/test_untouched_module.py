@@ -14,11 +14,11 @@ from torch import Tensor, nn
 from tests.jobs import modules, ordinary
 from tests.jobs.modules import Base
 from unbroken import current_step
-from unbroken.cutting.finding import find_outline
 from unbroken.cutting.piece import Piece
 from unbroken.errors import Refused
 from unbroken.job import Job
 from unbroken.numerics.model import empty_model
+from unbroken.preflight.cuts import find_cuts
 from unbroken.preflight.untouched import saved
 from unbroken.preflight.untouched.comparison import cases_of, compare
 from unbroken.preflight.untouched.sides import Attempt, Outcome, Side
@@ -29,7 +29,7 @@ PLENTY = 1 << 34
 def compared(job: Job, free_bytes: int = PLENTY, after_cutting: Callable[[], object] = tuple) -> list[str]:
     """The warnings of the comparison, with both sides in this process."""
     gc.freeze()  # As in the preflight's process.
-    outline = find_outline(empty_model(job))
+    outline = find_cuts(empty_model(job))
     after_cutting()
 
     def run(sides: Sequence[tuple[type[Side], Attempt]]) -> list[list[Outcome]]:
@@ -133,7 +133,7 @@ def test_a_builder_may_draw_its_wiring() -> None:
             return x
 
     job = job_with(Shuffled)
-    assert find_outline(empty_model(job)).layers != find_outline(empty_model(job), draws_as_the_builder=True).layers
+    assert find_cuts(empty_model(job)).layers != find_cuts(empty_model(job), draws_as_the_builder=True).layers
     assert compared(job) == []
 
 

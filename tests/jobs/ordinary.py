@@ -5,9 +5,11 @@ Each builder seeds the generator, so a plain loop gets the same weights without 
 
 import dataclasses
 import logging
+import queue
 import time
 from collections import defaultdict, deque
 from functools import lru_cache, partial
+from types import SimpleNamespace
 
 import torch
 from torch import nn
@@ -80,6 +82,28 @@ class SharesAMeter(Base):
         meter = Meter()
         for block in self.blocks:
             block.meter, block.first_step = meter, first_step
+
+
+class KeepsAPeak(Base):
+    """Its blocks share a meter that they compare, and a queue that only another thread would empty."""
+
+    class Inner(Block):
+        def forward(self, x):
+            notes, spread = self.notes, x.std().item()
+            notes.peak, notes.calls = max(notes.peak, spread), notes.calls + 1
+            if notes.calls % 10 == 0:
+                notes.lines.put(f"The largest spread so far is {round(notes.peak, 2)}.")
+            return super().forward(x)
+
+    def __init__(self):
+        super().__init__(self.Inner)
+        self.notes = SimpleNamespace(peak=0.0, calls=0, lines=queue.Queue())
+        for block in self.blocks:
+            block.notes = self.notes
+
+    def forward(self, tokens):
+        self.notes.lines.put("A pass begins.")
+        return super().forward(tokens)
 
 
 class LogsInForward(Base):
@@ -209,6 +233,7 @@ LOGGING = {
     "logs now and then": partial(Base, LogsNowAndThen),
     "shared meter": partial(SharesAMeter, 1),
     "late shared meter": partial(SharesAMeter, 2),
+    "keeps a peak": KeepsAPeak,
     "logs in forward": LogsInForward,
     "logs to a global": LogsToAGlobal,
     "watches activations": WatchesActivations,

@@ -8,7 +8,7 @@ would differ among processes. So the trial gives a `Role` to each place that it 
 other place is *late*. If it goes into the log, it is undone before the next pass, which then makes it again.
 """
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Container, Mapping, Sequence
 from functools import partial
 from itertools import chain
 from numbers import Number
@@ -29,7 +29,7 @@ from unbroken.cutting.objects import (
     path_of,
     set_attribute,
 )
-from unbroken.cutting.outline import Outline, Role
+from unbroken.cutting.outline import Message, Outline, Role
 from unbroken.cutting.reach import ARGUMENTS, Change, Node
 from unbroken.cutting.shell import refusal
 from unbroken.cutting.state import State, caches_among, is_shared, tensors_added
@@ -213,11 +213,23 @@ class Changes:
             else:
                 value = self._values.mimic(rest[0], names, sources._replace(unknown=partial(self._unknown, place)))
                 set_items(owner, value) if name is None else set_attribute(owner, name, value)
+        for message in self._outline.messages.get(unit, ()):
+            self._hide_from_modules(message, done)
         for place in self._outline.places.get(unit, ()):
             role = self._outline.roles[name_of(place)]
             is_hidden = name_of(place) not in done and role not in (Role.READ, Role.CACHE)
             if is_hidden and (owner := follow(self._state.model, place[:-1], self._hidden.unwrap)) is not MISSING:
                 self._hidden.hide(owner, place[-1], self._unknown(name_of(place)), role is Role.NUMBER)
+
+    def _hide_from_modules(self, message: Message, logged: Container[str]) -> None:
+        """This layer's copy has what its own modules left there, which a later one would take for this unit's."""
+        holder = follow(self._state.model, message.path, self._hidden.unwrap)
+        items = tuple(one for key in message.keys for one in (key, object()))
+        change = Change(Node(holder, message.path, None, 0), message.name, (), items)
+        place = name_of(change.place)
+        is_there = holder is not MISSING and (message.name is not None or container_of(type(holder)))
+        if is_there and place not in logged and self._outline.roles[place] is not Role.READ:
+            self._hidden.hide_change(change, partial(self._unknown, place))
 
     def _unknown(self, place: str) -> Unknown:
         reason = f"{OTHER_WAY} the attribute {place}, which only another layer has set. Return that as a tensor"

@@ -13,6 +13,7 @@ from unbroken.cutting.objects import (
     Path,
     name_of,
 )
+from unbroken.cutting.opaque import OpaqueObjects
 from unbroken.cutting.reach import ARGUMENTS, Change, Finder, Node, Reach
 from unbroken.cutting.shell import refusal
 from unbroken.cutting.state import State
@@ -36,6 +37,8 @@ class Effects:
         self.given = Reach(objects, without=self.in_model) if objects else None
         """Of the arguments that can hold more than the call's operands."""
         self._in_arguments: Finder = self.given.finder() if self.given else lambda _: None
+        opaque = [*state.reach.opaque(), *(self.given.opaque() if self.given else ())]
+        self._opaque = OpaqueObjects(state, opaque, self.in_model) if opaque else None
         self.operations: list[Any] = []
 
     def references(self, thing: Any, is_last_resort: bool) -> Path | None:
@@ -44,6 +47,8 @@ class Effects:
         return node.path if node and not isinstance(thing, tuple) else None
 
     def carry_arguments(self, key: str, name: str, values: Values, operands: Sequence[Tensor]) -> None:
+        if self._opaque:
+            self._opaque.refuse_what_was_left(name)
         names = names_for(f"{key}/{GIVEN}")
         for change in self.given.changes() if self.given else ():
             if not any(change.node.thing is one for one in operands):

@@ -5,7 +5,7 @@ import gc
 import sys
 import traceback
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Sequence, Set
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
@@ -24,6 +24,7 @@ from unbroken.cutting.older_builds import OlderChoice
 from unbroken.cutting.outline import Outline
 from unbroken.cutting.piece import Piece, attributes_of
 from unbroken.cutting.replay import AnotherBranch
+from unbroken.cutting.roles import Attribute
 from unbroken.cutting.shell import ancestors, cannot_cut, line_in, uses_of_parameters
 from unbroken.cutting.trial import Trial
 from unbroken.cutting.values import hashes_of
@@ -40,6 +41,8 @@ from unbroken.numerics.state import read_json
 from unbroken.step_number import at_step
 from unbroken.torch_private import tree_map_only
 
+Acting = Callable[[Callable[[], object], set[Attribute]], Set[Attribute]]
+"""Takes a function that runs the model, and attributes. Returns those whose values may reach a result."""
 _LISTS = (nn.ModuleList, nn.ModuleDict, nn.Sequential)
 _EARLY_STEPS = 2, 3, 4
 _HIDDEN = (
@@ -122,14 +125,14 @@ def with_layers(job: Job, outline: Outline | None) -> Job:
 
 
 @at_step(1)
-def find_outline(model: Model, draws_as_the_builder: bool = False) -> Outline:
+def find_outline(model: Model, acting: Acting, draws_as_the_builder: bool = False) -> Outline:
     """Takes an empty model, whose job has no layers yet. `draws_as_the_builder` is as for `Tape`."""
     # The builder may have compiled the blocks. And in the heap, the holes that blocks leave would add up to the model.
     with torch.compiler.set_stance("force_eager"), model.device.lasting_memory():
-        return _find_outline(model, Pieces(model.job, draws_as_the_builder))
+        return _find_outline(model, Pieces(model.job, draws_as_the_builder), acting)
 
 
-def _find_outline(model: Model, pieces: Pieces) -> Outline:
+def _find_outline(model: Model, pieces: Pieces, acting: Acting) -> Outline:
     job = model.job
     with model.calls(f"{BUILDING} the model", "at set-up"):
         hollow, calls_init_weights = pieces.first_hollow()
@@ -152,11 +155,22 @@ def _find_outline(model: Model, pieces: Pieces) -> Outline:
     if job.eval_dataset is not None:
         with eval_mode(hollow.model):
             outline = run_trial().with_values(outline, "passes_on_in_eval")
+    outline = _with_messages(outline, trial, partial(acting, run_trial))
     _check_after_steps(anatomy, outline)
     outline = replace(outline, tied=_ties(anatomy, outline))
     weight_bytes = sum(tensor.numel() * tensor.itemsize for tensor in anatomy.tensors.values())
     outline = replace(outline, weight_bytes=weight_bytes, calls_init_weights=calls_init_weights)
     return _Comparison(model, pieces, trial, outline).run()
+
+
+def _with_messages(outline: Outline, trial: Trial, acting: Callable[[set[Attribute]], Set[Attribute]]) -> Outline:
+    """A count or a time that only goes into a log stays visible, so that each layer can keep its own."""
+    left = trial.left_for_later_layers(outline)
+    if not (attributes := {attribute for own in left.values() for attribute in own.values()}):
+        return outline
+    found = acting(attributes)
+    messages = {unit: tuple(one for one, attribute in own.items() if attribute in found) for unit, own in left.items()}
+    return replace(outline, messages={unit: own for unit, own in messages.items() if own})
 
 
 def _with_later_rounds(model: Model, hollow: Hollow, outline: Outline) -> Outline:

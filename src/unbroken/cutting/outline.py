@@ -21,6 +21,17 @@ class Role(Enum):
     """Each layer fills its own."""
 
 
+class Message(msgspec.Struct, frozen=True):
+    """What a call has left in the trial, if the job's code may compute with it. A later module must not read it."""
+
+    path: tuple[str, ...]
+    """Of the object or the container that holds it."""
+    name: str | None
+    """Of the attribute. None for an item."""
+    keys: tuple[str | int, ...] = ()
+    """Of a dictionary's items."""
+
+
 class Layer(msgspec.Struct, frozen=True):
     block: str | None
     """The path of the block with whose first use it begins. None before the first block, and after the last."""
@@ -46,6 +57,8 @@ class Outline(msgspec.Struct, frozen=True):
     """By unit: the paths of the attributes that its calls have changed, such as an auxiliary loss."""
     roles: dict[str, Role] = {}
     """By the name of each such place."""
+    messages: dict[str, tuple[Message, ...]] = {}
+    """By unit."""
     lasting: frozenset[str] = frozenset()
     """The names of the places that `forward` has left changed."""
     reads: frozenset[str] = frozenset()

@@ -130,15 +130,17 @@ class _Walk:
     def __init__(self, known: Mapping[int, Node] | None, ignored: Finder) -> None:
         self.nodes: dict[int, Node] = {}
         self.tensors: list[Node] = []
+        self.opaque: dict[int, Node] = {}
+        """By `id`: the objects that hold others, but are not followed."""
         self.is_whole = True
-        self._known, self._ignored = known or {}, ignored
+        self._known, self._ignored = known, ignored
         self._watches: list[_Watch] = []
         self._of_contexts: list[_Watch] = []
         self._others: list[tuple[Node, object]] = []
         self._due = deque[Node]()
 
     def add(self, thing: Any, path: Path, parent: Node | None, depth: int = 0) -> None:
-        if type(thing) in SCALARS or id(thing) in self._known:
+        if type(thing) in SCALARS or (self._known and id(thing) in self._known):
             return
         if self._ignored(thing):
             self.is_whole = False
@@ -147,8 +149,11 @@ class _Walk:
         elif depth <= _DEEPEST and is_followed(thing):
             self.nodes[id(thing)] = node = Node(thing, path, parent, depth)
             self._due.append(node)
-        elif self.is_whole:
-            self.is_whole = is_inert(thing)
+        elif not is_inert(thing):
+            self.is_whole = False
+            if gc.is_tracked(thing) and not issubclass(type(thing), Tensor):
+                node = self.opaque.setdefault(id(thing), Node(thing, path, parent, depth))
+                node.referrers += [path] if path != node.path else []
 
     def add_children(self, node: Node, names: Container[str | None] | None = None) -> None:
         for step, child in children_of(node.thing).items():
@@ -181,6 +186,8 @@ class _Walk:
         self.is_whole &= not (is_long or (base is set and bool(thing)))  # A set's items have no paths.
         if base not in (None, tuple) and not is_long:
             self._watches.append(_Watch(node, True, [thing]))
+        elif is_long and base is not tuple and self._known is None:  # A later one is a history that has grown.
+            self.opaque[id(thing)] = node
         if issubclass(kind, nn.Module):
             self._watches.append(_Watch(node, False, list(tables_of(thing))))
         elif kind is ContextVar:
@@ -291,6 +298,9 @@ class Reach:
 
     def is_original(self, node: Node) -> bool:
         return self._first.nodes.get(id(node.thing)) is node
+
+    def opaque(self) -> list[Node]:
+        return [*self._first.opaque.values(), *self._later.opaque.values()]
 
     def tensors(self) -> list[Tensor]:
         return [node.thing for node in (*self._first.tensors, *self._later.tensors)]

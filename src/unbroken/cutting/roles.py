@@ -11,20 +11,23 @@ from torch import Tensor, nn
 
 from unbroken.cutting.effects import Effects, key_of_place
 from unbroken.cutting.objects import (
+    MISSING,
     Path,
     follow,
     is_fraction,
     name_of,
     path_of,
 )
-from unbroken.cutting.outline import Outline, Role
+from unbroken.cutting.outline import Message, Outline, Role
 from unbroken.cutting.reach import GLOBALS, Change
 from unbroken.cutting.state import State, is_shared, tensors_added
 from unbroken.cutting.values import FEW_ELEMENTS, Values, names_for
 from unbroken.numerics.state import SCALARS
-from unbroken.numerics.update.contents import is_same
+from unbroken.numerics.update.contents import is_same, pairs_of
 from unbroken.torch_private import without_modes
 
+Attribute = tuple[type, str]
+"""A class, and the name of an attribute of its objects."""
 _BY_STRENGTH = [Role.CACHE, Role.HIDDEN, Role.NUMBER, Role.VARIABLE, Role.READ]
 
 
@@ -55,6 +58,8 @@ class TrialState:
         self._reads: set[tuple[int, str]] = set()
         """Of attributes outside the calls: the `id` of the module, and the name."""
         self._resets: set[str] = set()
+        self.left: dict[str, dict[Message, Attribute]] = {}
+        """By unit: what it has left beside its caches, and the attribute by which code would get at that."""
         self._journal: dict[object, Change] = {}
         """From the first old value to the last new one."""
 
@@ -108,6 +113,8 @@ class TrialState:
             found.role = max(found.role, role, key=_BY_STRENGTH.index)
             if role is Role.CACHE or change.is_global:
                 continue
+            if change.node not in caches and (attribute := _attribute_of(change)):
+                self.left.setdefault(unit, {})[_message_of(change)] = attribute
             if module := _module_of(change):
                 found.attributes.add((id(module), change.place[-1]))
             for alias in change.node.referrers if change.name is None and not change.is_in_place else ():
@@ -175,6 +182,21 @@ class TrialState:
         reads = outline.reads.union(name for _, name in self._reads)
         resets, lasting = outline.resets | self._resets, outline.lasting | changed
         return msgspec.structs.replace(outline, places=places, roles=roles, lasting=lasting, reads=reads, resets=resets)
+
+
+def _attribute_of(change: Change) -> Attribute | None:
+    if change.is_in_place:
+        return None
+    owner = next((one for one in change.node.lineage() if one.path == change.place[:-1]), None)
+    return (type(owner.thing), change.place[-1]) if owner else None
+
+
+def _message_of(change: Change) -> Message:
+    if change.name is not None or not isinstance(change.node.thing, dict):
+        return Message(change.node.path, change.name)
+    before = dict(pairs_of(change.old))
+    keys = (key for key, one in pairs_of(change.new) if type(key) in (str, int) and before.get(key, MISSING) is not one)
+    return Message(change.node.path, None, tuple(keys))
 
 
 def _module_of(change: Change) -> nn.Module | None:

@@ -48,20 +48,24 @@ class State:
     @cached_property
     def named(self) -> frozenset[str]:
         """The names in the code around the blocks. It can hardly read an attribute of theirs that it does not name."""
-        return self._names(in_blocks=False)
+        return frozenset[str]().union(*self._names(in_blocks=False))
+
+    @cached_property
+    def names_in_blocks(self) -> list[frozenset[str]]:
+        """For each function."""
+        return self._names(in_blocks=True)
 
     @cached_property
     def _named_in_blocks(self) -> frozenset[str]:
-        return self._names(in_blocks=True)
+        return frozenset[str]().union(*self.names_in_blocks)
 
-    def _names(self, in_blocks: bool) -> frozenset[str]:
+    def _names(self, in_blocks: bool) -> list[frozenset[str]]:
         within = {id(module) for block in self._blocks for module in self._modules[path_of(block)].modules()}
         nodes = [one for one in self.reach.nodes().values() if self.reach.is_original(one) and GLOBALS not in one.path]
         own = [node for node in nodes if any(id(one.thing) in within for one in node.lineage()) == in_blocks]
         code = code_of((node.thing for node in own), (type(node.thing) for node in nodes))
-        names = [names_in(function.__code__) for function in code]
-        cells = [name for function in code for name in function.__code__.co_freevars]
-        return frozenset(name for one in names for name in (*one.attributes, *one.globals, *one.texts)).union(cells)
+        names = [(names_in(function.__code__), function.__code__.co_freevars) for function in code]
+        return [frozenset((*one.attributes, *one.globals, *one.texts, *cells)) for one, cells in names]
 
     def is_in_a_block(self, path: Path) -> bool:
         return _is_within(self._block_paths, path)

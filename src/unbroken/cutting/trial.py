@@ -16,10 +16,10 @@ from torch import Tensor, nn
 from unbroken.cutting.calls import Anatomy, Call, Observer, values_read_by
 from unbroken.cutting.generators import OWN_RANDOMNESS, other_generators, state_of
 from unbroken.cutting.hollow import Hollow
-from unbroken.cutting.outline import Layer, Outline
+from unbroken.cutting.outline import Layer, Message, Outline
 from unbroken.cutting.piece import model_arguments
 from unbroken.cutting.replay import INPUT, hash_of_inputs, key_of
-from unbroken.cutting.roles import TrialState
+from unbroken.cutting.roles import Attribute, TrialState
 from unbroken.cutting.shell import ancestors, cannot_cut, line_in
 from unbroken.cutting.values import hashes_of, names_for, tensors_in, tensors_within
 from unbroken.numerics.after_step import has_after_step
@@ -261,6 +261,11 @@ class Trial(Observer):
         if not any(seen.tensors & self.anatomy.parameters for seen in members[0]):
             blocks, members = blocks[1:], [members[0] + members[1], *members[2:]]
         return blocks, members
+
+    def left_for_later_layers(self, outline: Outline) -> dict[str, dict[Message, Attribute]]:
+        """By unit. Without that of a unit which several layers call, since that may keep a cache of numbers."""
+        layers = Counter(unit for layer in outline.layers for unit in layer.modules)
+        return {unit: left for unit, left in self._state.left.items() if layers[unit] <= 1}
 
     def keys(self, outline: Outline) -> list[tuple[int, str]]:
         """The layer of each call, and its key there."""

@@ -16,7 +16,7 @@ from torch import Tensor, nn
 
 from unbroken.accumulating import collector
 from unbroken.cutting.building import build_plainly, places_of_tensors
-from unbroken.cutting.finding import Pieces, find_outline
+from unbroken.cutting.finding import Pieces
 from unbroken.cutting.hollow import Hollow
 from unbroken.cutting.outline import Outline
 from unbroken.cutting.piece import model_arguments
@@ -29,6 +29,7 @@ from unbroken.numerics.evaluation import eval_mode
 from unbroken.numerics.model import Model
 from unbroken.numerics.names import BUILDING
 from unbroken.numerics.outputs import checked_loss, checked_metrics, checked_outputs
+from unbroken.preflight.cuts import find_cuts
 from unbroken.preflight.untouched.saved import saving_within
 from unbroken.preflight.untouched.sketches import Sketch, Sketches
 from unbroken.preflight.untouched.weights import SharedWeights, add_noise
@@ -224,7 +225,7 @@ class Chain(Side):
     def _build(self) -> None:
         self._layers: list[nn.Module] = []
         if self._attempt.finds_cuts_again:
-            self._outline = find_outline(self._model, draws_as_the_builder=True)
+            self._outline = find_cuts(self._model, draws_as_the_builder=True)
         for index, layer in enumerate(self._outline.layers):
             with self._building():
                 hollow = self._pieces.hollow(self._outline)

@@ -28,7 +28,7 @@ from unbroken.agent.checking.preflight_runner.side_by_side import SideBySide
 from unbroken.agent.checking.preflight_runner.subprocesses import CallLog, Limits, in_child, supervisor
 from unbroken.agent.checking.preflight_runner.untouched_check import comparing
 from unbroken.agent.init_from.forked_job import as_forked
-from unbroken.cutting.finding import find_outline, with_layers
+from unbroken.cutting.finding import with_layers
 from unbroken.cutting.outline import Outline
 from unbroken.data.job_reads import noting_reads
 from unbroken.data.watch import DataWatch
@@ -50,6 +50,7 @@ from unbroken.preflight.checks import all_rates
 from unbroken.preflight.checks.former_names import stale_filter
 from unbroken.preflight.checks.layers import check_no_modes
 from unbroken.preflight.checks.lr_schedules import learning_rates
+from unbroken.preflight.cuts import find_cuts
 from unbroken.preflight.fingerprint import PreflightResult, bits_differences, job_differences
 from unbroken.preflight.model_library import without_packing
 from unbroken.preflight.profile import CallTimes, Padding
@@ -111,7 +112,7 @@ def _outline_of(job: Job, limits: Limits) -> Outline | None:
     if job.model is None:
         return None
     with closing(CallLog()) as log, naming_the_fork(job):
-        find = partial(find_outline, empty_model(job, log.announce))
+        find = partial(find_cuts, empty_model(job, log.announce))
         (outline,) = replace(limits, log=log).subprocess(lambda _: "the model", lambda: [find()], Outline).items()
     return cast(Outline, outline)
 
