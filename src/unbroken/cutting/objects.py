@@ -179,6 +179,10 @@ def is_inert(thing: Any) -> bool:
     return kind is not Unknown and is_value(thing)
 
 
+def is_a_queue(thing: Any) -> bool:
+    return hasattr(type(thing), "put") and hasattr(type(thing), "get")
+
+
 @by_class
 def is_plain_class(kind: type) -> bool:
     """Whether its instances are only their attributes. A logger is not, nor is any of PyTorch's machinery."""

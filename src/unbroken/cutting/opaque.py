@@ -13,7 +13,7 @@ from typing import Any
 
 from torch import Tensor
 
-from unbroken.cutting.objects import MOST_ITEMS, is_inert, name_of, path_of
+from unbroken.cutting.objects import MOST_ITEMS, is_a_queue, is_inert, name_of, path_of
 from unbroken.cutting.reach import ARGUMENTS, GLOBALS, Finder, Node
 from unbroken.cutting.shell import refusal
 from unbroken.cutting.state import State
@@ -30,8 +30,7 @@ class OpaqueObjects:
 
     def __init__(self, state: State, nodes: Iterable[Node], in_model: Finder) -> None:
         self._state, self._in_model = state, in_model
-        watched = (node for node in nodes if node.path[0] != GLOBALS or _is_a_queue(node.thing))
-        self._before = [(node, _contents_of(node.thing, in_model)) for node in watched]
+        self._before = [(node, _contents_of(node.thing, in_model)) for node in nodes]
 
     def refuse_what_was_left(self, unit: str) -> None:
         for node, before in self._before:
@@ -53,16 +52,12 @@ class OpaqueObjects:
         is_for_forward = is_given or not names.isdisjoint(state.named) or names == {"cell_contents"}
         holders = (path for one in node.lineage() if one.path[: len(own)] == own for path in one.referrers)
         is_for_blocks = any(path[: len(own)] != own for path in (*paths, *holders))
-        if not _is_a_queue(node.thing):
+        if not is_a_queue(node.thing):
             return has_gradient and (is_for_forward or is_for_blocks)
         if is_for_forward and not _READERS.isdisjoint(state.named):
             return True
         readers = [named for named in state.names_in_blocks if not _READERS.isdisjoint(named)]
         return is_for_blocks and any(is_given or has_gradient or not names.isdisjoint(one) for one in readers)
-
-
-def _is_a_queue(thing: Any) -> bool:
-    return hasattr(type(thing), "put") and hasattr(type(thing), "get")
 
 
 def _contents_of(thing: Any, in_model: Finder) -> list[Any]:

@@ -21,6 +21,7 @@ from unbroken.cutting.objects import (
     are_same,
     children_of,
     inner_state,
+    is_a_queue,
     is_followed,
     is_fraction,
     is_inert,
@@ -33,6 +34,7 @@ from unbroken.cutting.snapshot import Snapshot
 from unbroken.numerics.state import SCALARS
 from unbroken.numerics.update.code_names import names_in
 from unbroken.numerics.update.contents import (
+    CONTAINERS,
     container_of,
     items_of,
 )
@@ -146,12 +148,13 @@ class _Walk:
             self.is_whole = False
         elif node := self.nodes.get(id(thing)):
             node.referrers += [path] if path != node.path else []
-        elif depth <= _DEEPEST and is_followed(thing):
+        elif depth <= _DEEPEST and (type(thing) in CONTAINERS or is_followed(thing)):
             self.nodes[id(thing)] = node = Node(thing, path, parent, depth)
             self._due.append(node)
         elif not is_inert(thing):
             self.is_whole = False
-            if gc.is_tracked(thing) and not issubclass(type(thing), Tensor):
+            is_wanted = path[0] != GLOBALS or is_a_queue(thing)  # The other globals are libraries' machinery.
+            if is_wanted and gc.is_tracked(thing) and not issubclass(type(thing), Tensor):
                 node = self.opaque.setdefault(id(thing), Node(thing, path, parent, depth))
                 node.referrers += [path] if path != node.path else []
 
@@ -170,7 +173,9 @@ class _Walk:
     def go_on(self) -> None:
         while self._due:
             node = self._due.popleft()
-            if issubclass(type(node.thing), Tensor):
+            if type(node.thing) in CONTAINERS and not node.thing:  # Most are a module's tables of hooks.
+                self._watches.append(_Watch(node, True, [node.thing], ()))
+            elif issubclass(type(node.thing), Tensor):
                 self.tensors.append(node)
             elif (state := inner_state(node.thing)) is not None:
                 self._others.append((node, state))
@@ -186,7 +191,8 @@ class _Walk:
         self.is_whole &= not (is_long or (base is set and bool(thing)))  # A set's items have no paths.
         if base not in (None, tuple) and not is_long:
             self._watches.append(_Watch(node, True, [thing]))
-        elif is_long and base is not tuple and self._known is None:  # A later one is a history that has grown.
+        elif is_long and base is not tuple and self._known is None and node.path[0] != GLOBALS:
+            # One that the model has gained is a history, which was watched while it was short.
             self.opaque[id(thing)] = node
         if issubclass(kind, nn.Module):
             self._watches.append(_Watch(node, False, list(tables_of(thing))))
@@ -201,12 +207,14 @@ class _Walk:
 
     def begin(self, is_apart: Callable[[Path], bool] = lambda _: False) -> None:
         """`is_apart` is as for `Reach`."""
-        self._watches.sort(key=lambda watch: is_apart(watch.node.path))
-        self._owners = [watch for watch in self._watches for _ in watch.holders]
-        self._first_apart = sum(len(watch.holders) for watch in self._watches if not is_apart(watch.node.path))
-        self._snapshot = Snapshot(holder for watch in self._watches for holder in watch.holders)
+        around, apart = list[_Watch](), list[_Watch]()
+        for watch in self._watches:
+            (apart if is_apart(watch.node.path) else around).append(watch)
+        self._owners = [watch for watch in around + apart for _ in watch.holders]
+        self._first_apart = sum(len(watch.holders) for watch in around)
+        self._snapshot = Snapshot(holder for watch in around + apart for holder in watch.holders)
         for watch in (*self._watches, *self._of_contexts):
-            watch.contents = watch.read()
+            watch.contents = watch.read() if watch.contents is None else watch.contents
         self.tensors.sort(key=lambda node: is_apart(node.path))
         self._counted = [node for node in self.tensors if not node.thing.is_inference()]
         self._counted_tensors = [node.thing for node in self._counted]
@@ -247,6 +255,10 @@ class _Walk:
         return found
 
 
+_NOTHING = _Walk(None, lambda _: None)
+_NOTHING.begin()
+
+
 class Reach:
     """All that some objects lead to. What they held at first is walked once, and what they gain at each change."""
 
@@ -259,7 +271,7 @@ class Reach:
     ) -> None:
         """`has_globals` adds those that the code of the objects names. `is_unchanged` skips what `is_apart`."""
         self._ignored = without
-        self._first, self._later = _Walk(None, self._ignored), _Walk(None, without)
+        self._first, self._later = _Walk(None, without), _NOTHING
         self._changed: dict[Node, set[str | None]] = {}
         with without_function_modes():
             for path, thing in roots.items():
@@ -268,7 +280,6 @@ class Reach:
             if has_globals:
                 self._add_globals()
             self._first.begin(is_apart)
-            self._later.begin()
 
     def _add_globals(self) -> None:
         walk, scopes = self._first, dict[int, Globals]()

@@ -27,7 +27,7 @@ def _contents(thing: Any, skipped: str) -> tuple[Any, ...]:
     return tuple(items if kind is dict else items + gc.get_referents(thing))
 
 
-def _differing(things: list[Any], held: list[tuple[Any, ...]], stop: int, skipped: str) -> list[int]:
+def _differing(things: list[Any], held: list[tuple[Any, ...]], stop: int, skipped: str, _: bytearray, /) -> list[int]:
     found = []
     for number in range(stop):
         now = _contents(things[number], skipped)
@@ -44,11 +44,12 @@ class Snapshot:
         self._differing = kernel.differing if kernel else _differing
         self.things = list(things)
         self.held: list[tuple[Any, ...]] = [self._read(thing, CALL_OVERRIDE) for thing in self.things]
+        self._versions = bytearray(8 * len(self.things))
 
     def differing(self, stop: int | None = None) -> list[int]:
         """The positions of those that have changed, among the first `stop` or among all."""
         stop = len(self.things) if stop is None else stop
-        return self._differing(self.things, self.held, stop, CALL_OVERRIDE)
+        return self._differing(self.things, self.held, stop, CALL_OVERRIDE, self._versions)
 
     def forget(self, position: int) -> None:
         self.things[position], self.held[position] = None, ()

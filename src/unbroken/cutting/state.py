@@ -28,8 +28,9 @@ class State:
     def __init__(self, model: nn.Module, blocks: Sequence[str]) -> None:
         self.model, self._blocks = model, blocks
         self._modules = {path_of(path): module for path, module in model.named_modules()}
-        self._block_paths = frozenset(map(path_of, blocks))
-        self.reach = Reach(self._modules, has_globals=True, is_apart=partial(_is_within, self._block_paths))
+        paths = frozenset(map(path_of, blocks))
+        self.is_in_a_block = partial(_is_within, paths, set(map(len, paths)))
+        self.reach = Reach(self._modules, has_globals=True, is_apart=self.is_in_a_block)
         self.has_filled_a_global = False
         """Whether `forward` has ever put more than a number or a text there."""
         self.passes, self._context = 0, copy_context()
@@ -66,9 +67,6 @@ class State:
         code = code_of((node.thing for node in own), (type(node.thing) for node in nodes))
         names = [(names_in(function.__code__), function.__code__.co_freevars) for function in code]
         return [frozenset((*one.attributes, *one.globals, *one.texts, *cells)) for one, cells in names]
-
-    def is_in_a_block(self, path: Path) -> bool:
-        return _is_within(self._block_paths, path)
 
     def may_read(self, unit: Path, change: Change) -> bool:
         """A block with a callback leads to the whole model, but hardly reads what its code does not name."""
@@ -119,8 +117,11 @@ def undo(changes: Iterable[Change]) -> None:
             set_items(node.thing, old)
 
 
-def _is_within(outer: Collection[Path], path: Path) -> bool:
-    return any(path[:length] in outer for length in range(1, len(path) + 1))
+def _is_within(outer: Collection[Path], lengths: Iterable[int], path: Path) -> bool:
+    for length in lengths:  # noqa: SIM110 (It runs for each object of each layer's model.)
+        if path[:length] in outer:
+            return True
+    return False
 
 
 def _set_all(values: Mapping[tuple[Node, str], Any]) -> None:
