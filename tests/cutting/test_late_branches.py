@@ -346,6 +346,8 @@ class SharesANumber(Base):
                 x = self.use(x)
             shared.size, shared.sizes["last"], shared.spread = size, size, x.detach().std()
             shared.so_far.append(size)
+            if self.way == "sum":
+                shared.total.add_(size)
             self.own_size = size
             return super().forward(x)
 
@@ -361,13 +363,15 @@ class SharesANumber(Base):
                     return x / self.shared.so_far[-1]
                 case "tensor":
                     return x / self.shared.spread
+                case "sum":
+                    return x / self.shared.total
                 case "neighbour":
                     return x / self.before[0].own_size if self.before else x
             return x
 
     def __init__(self, way: str) -> None:
         super().__init__(self.Inner)
-        self.shared = SimpleNamespace(size=1.0, sizes={"last": 1.0}, so_far=[], spread=1.0)
+        self.shared = SimpleNamespace(size=1.0, sizes={"last": 1.0}, so_far=[], spread=1.0, total=torch.ones(()))
         for number, block in enumerate(self.blocks):
             block.way, block.shared, block.own_size = way, self.shared, 1.0
             block.before = list(self.blocks[:number][-1:]) if way == "neighbour" else []
@@ -375,14 +379,14 @@ class SharesANumber(Base):
     def forward(self, tokens: Tensor) -> Tensor:
         shared = self.shared
         shared.size, shared.sizes["last"], shared.so_far[:], shared.spread = 1.0, 1.0, [1.0], 1.0
+        shared.total.fill_(1)
         return super().forward(tokens)
 
 
-@pytest.mark.parametrize("way", ["number", "branch", "dictionary", "list", "tensor", "neighbour"])
+@pytest.mark.parametrize("way", ["number", "branch", "dictionary", "list", "tensor", "sum", "neighbour"])
 def test_a_late_use_of_what_an_earlier_block_has_noted_stops_the_run(way: str) -> None:
-    job = cut(job_with(partial(SharesANumber, way)))
     with pytest.raises(UnbrokenError, match="which only another layer has set"):
-        inprocess.train(job)
+        inprocess.train(cut(job_with(partial(SharesANumber, way))))
 
 
 def test_blocks_that_never_use_such_a_note_train() -> None:

@@ -27,6 +27,7 @@ from unbroken.job import Job
 
 WIDTH, DEPTH = 8, 4
 NOTES = SimpleNamespace(earlier=None)
+FACTORS = weakref.WeakKeyDictionary[nn.Module, float]()
 
 
 class Block(nn.Module):
@@ -90,6 +91,8 @@ ACTS = {
     "fails": _fails,
     "overwrites": lambda block, x, _: x.mul_(0.5) if is_late() else x,
     "reads a global": lambda block, x, _: x + NOTES.earlier,
+    "reads a tag": lambda block, x, _: x * getattr(x, "tag", 1),
+    "looks up": lambda block, x, _: x * FACTORS.get(block, 1),
     "takes": lambda block, x, _: x if block.inbox.empty() else x * block.inbox.get(),
 }
 
@@ -149,6 +152,16 @@ def _keeps_an_input(model: Model, block: Block, x: Tensor, _: Any) -> Tensor:
     return block(x)
 
 
+def _tags(model: Model, block: Block, x: Tensor, _: Any) -> Tensor:
+    x.tag = 0.5
+    return block(x, "reads a tag")
+
+
+def _by_a_weak_table(model: Model, block: Block, x: Tensor, _: Any) -> Tensor:
+    FACTORS[block] = current_step() / 2
+    return block(x, "looks up")
+
+
 def _by_a_queue(model: Model, block: Block, x: Tensor, _: Any) -> Tensor:
     while not block.inbox.empty():
         block.inbox.get()
@@ -183,6 +196,8 @@ WAYS = SHARING | {
     "error": _catches,
     "global": _by_a_global,
     "queue": _by_a_queue,
+    "tag": _tags,
+    "weak table": _by_a_weak_table,
     "attribute": _keeps_an_input,
 }
 

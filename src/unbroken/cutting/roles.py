@@ -58,6 +58,7 @@ class TrialState:
         self._reads: set[tuple[int, str]] = set()
         """Of attributes outside the calls: the `id` of the module, and the name."""
         self._resets: set[str] = set()
+        self._writers: dict[Path, dict[str, None]] = {}
         self.left: dict[str, dict[Message, Attribute]] = {}
         """By unit: what it has left beside its caches, and the attribute by which code would get at that."""
         self._journal: dict[object, Change] = {}
@@ -111,9 +112,11 @@ class TrialState:
             self._places.setdefault(unit, {})[change.place] = None
             role = self._role_of(change, unit, tensors, change.node in caches)
             found.role = max(found.role, role, key=_BY_STRENGTH.index)
+            if role is Role.CACHE and change.is_in_place and not change.is_global:
+                self._note_a_tally(change, unit)
             if role is Role.CACHE or change.is_global:
                 continue
-            if change.node not in caches and (attribute := _attribute_of(change)):
+            if not (change.is_in_place or change.node in caches) and (attribute := _attribute_of(change)):
                 self.left.setdefault(unit, {})[_message_of(change)] = attribute
             if module := _module_of(change):
                 found.attributes.add((id(module), change.place[-1]))
@@ -133,6 +136,14 @@ class TrialState:
                 found.own_values |= found.values - results
         roles = (self._found[name_of(one.place)].role for one in changes)
         return bool(effects.operations) or any(role in (Role.VARIABLE, Role.READ) for role in roles)
+
+    def _note_a_tally(self, change: Change, unit: str) -> None:
+        """A table that one unit fills in place is a cache. One to which several add holds a sum of theirs."""
+        writers = self._writers.setdefault(change.place, {})
+        writers[unit] = None
+        if len(writers) > 1 and (attribute := _attribute_of(change)):
+            for writer in writers:
+                self.left.setdefault(writer, {})[Message(change.place[:-1], change.place[-1])] = attribute
 
     def _role_of(self, change: Change, unit: str, tensors: Sequence[Tensor], is_beside_a_constant: bool) -> Role:
         thing, variables = change.node.thing, list(filter(self._is_variable, tensors))
@@ -185,8 +196,6 @@ class TrialState:
 
 
 def _attribute_of(change: Change) -> Attribute | None:
-    if change.is_in_place:
-        return None
     owner = next((one for one in change.node.lineage() if one.path == change.place[:-1]), None)
     return (type(owner.thing), change.place[-1]) if owner else None
 

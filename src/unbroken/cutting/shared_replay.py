@@ -22,10 +22,10 @@ from unbroken.cutting.effects import Effects
 from unbroken.cutting.objects import name_of, own_attributes, set_attribute
 from unbroken.cutting.reach import Node
 from unbroken.cutting.replay import Make, Passed, Replay
-from unbroken.cutting.shell import Reached, has_remembered, remembered
+from unbroken.cutting.shell import Reached, errors_of_the_pass, has_remembered, remembered
 from unbroken.cutting.snapshot import Snapshot
 from unbroken.cutting.state import State, undo
-from unbroken.cutting.twins import Differ, Twins
+from unbroken.cutting.twins import MISUSE, Differ, Twins
 from unbroken.cutting.values import Absent, is_flat, tensors_in
 from unbroken.numerics.chunk import Chunk
 from unbroken.numerics.update.contents import items_of, set_items
@@ -43,7 +43,8 @@ class _Earlier(Tensor):
 
     @classmethod
     def __torch_function__(cls, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        if any(type(one) is cls for one in values_read_by(func, args, kwargs or {})):
+        is_in_the_pass = errors_of_the_pass.get() is not None  # Another thread may have the batch.
+        if is_in_the_pass and any(type(one) is cls for one in values_read_by(func, args, kwargs or {})):
             raise remembered(Differ())
         return TensorWithoutValues.__torch_function__(func, types, args, kwargs or {})
 
@@ -185,7 +186,7 @@ class SharedReplay(Replay):
         if not self._guest:
             self._journal.note_forward_s_changes()
         has_leftovers = guest.state and (guest.state.to_undo or guest.state.to_hide)
-        if self._state.has_filled_a_global or has_leftovers or not module.training:
+        if self._state.has_changed_a_global or has_leftovers or not module.training:
             return None
         self._twins_of_the_call = self._twins(guest, call.name) if call.is_unit else None
         if call.is_unit and not self._twins_of_the_call:
@@ -238,6 +239,8 @@ class SharedReplay(Replay):
         originals: dict[int, Tensor] = {}
         swap = partial(self._substitute, guest, originals, call.is_unit)
         args, kwargs = swap(tuple(call.args)), {name: swap(value) for name, value in call.kwargs.items()}
+        if call.is_checkpointed and not is_flat((*args, *kwargs.values())):
+            raise Differ  # Its backward pass would read the object again, after later guests have changed it.
         effects = self._effects_of(args, kwargs) if twins else None
         operands = tensors_in((args, kwargs)) if twins else list(map(swap, call.operands))
         function = twins.module if twins else call.function
@@ -275,6 +278,8 @@ class SharedReplay(Replay):
 
     def _own_tensor(self, guest: Guest, tensor: Tensor) -> Tensor:
         values = self.values
+        if type(tensor) is not Absent and vars(tensor).keys() - {MISUSE}:  # Its substitute would lack the attribute.
+            raise Differ
         if (path := self.anatomy.paths.get(id(tensor))) is not None:
             own = guest.anatomy.tensors[path]
             is_a_copy = path in self._own_held and path not in self.anatomy.parameters  # `forward` may have filled it.

@@ -31,8 +31,8 @@ class State:
         paths = frozenset(map(path_of, blocks))
         self.is_in_a_block = partial(_is_within, paths, set(map(len, paths)))
         self.reach = Reach(self._modules, has_globals=True, is_apart=self.is_in_a_block)
-        self.has_filled_a_global = False
-        """Whether `forward` has ever put more than a number or a text there."""
+        self.has_changed_a_global = False
+        """Whether `forward` ever has. A block may then find this copy's objects there."""
         self.passes, self._context = 0, copy_context()
         self.to_undo: list[Change] = []
         self.to_hide: list[Change] = []

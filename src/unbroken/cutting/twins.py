@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from functools import partial
 from types import FunctionType, MethodType
 from typing import Any
+from weakref import getweakrefcount
 
 import torch
 from torch import Tensor
@@ -38,6 +39,7 @@ class Twins:
         self._own, self._own_held, self._other = own, own_held, other
         self._holders: tuple[list[Any], list[Any]] = [], []
         self._tensors: list[Tensor] = []
+        self._own_modules = list(own.model.get_submodule(path).modules())
         self.module = other.model.get_submodule(path)
         due, partners, taken = [(own.model.get_submodule(path), self.module)], dict[int, Any](), set[int]()
         with without_function_modes():
@@ -53,6 +55,8 @@ class Twins:
             self._tensors = [one for one in self._tensors if not one.is_inference()]
             self._versions = list(map(version_of, self._tensors))
         self._snapshot = Snapshot((*self._holders[1], *self._holders[0]))
+        if not self.are_unchanged():
+            raise Differ
         self._for_undoing = Reach({(): self.module})
 
     def _parts(self, one: Any, two: Any) -> Iterator[tuple[Any, Any]]:
@@ -90,6 +94,8 @@ class Twins:
         self._tensors.append(one)
 
     def are_unchanged(self, only_the_other: bool = False) -> bool:
+        if not only_the_other and any(map(getweakrefcount, self._own_modules)):
+            return False  # A table with weak keys may hold something for it.
         stop = len(self._holders[1]) if only_the_other else None
         return not self._snapshot.differing(stop) and self._versions == list(map(version_of, self._tensors))
 

@@ -91,7 +91,8 @@ class Journal:
     def note_forward_s_changes(self) -> None:
         changes = self.changes()
         self._by_forward += changes
-        self._state.has_filled_a_global |= any(map(_fills_a_global, changes))
+        in_globals = (one.node.thing for one in changes if one.is_global)  # A context's values count as arguments.
+        self._state.has_changed_a_global |= any(type(thing) is not ContextVar for thing in in_globals)
         for node, name, old, _ in changes:
             if name and self._state.reach.is_original(node) and name_of((*node.path, name)) not in self._outline.roles:
                 self._state.settings.setdefault((node, name), old)
@@ -168,12 +169,6 @@ class Journal:
             self._prepared_earlier
             - {name_of(one.place) for one in changes if is_resized(one) or not _is_as_before(one, one.new)}
         )
-
-
-def _fills_a_global(change: Change) -> bool:
-    """What a `ContextVar` gets counts as an argument."""
-    is_a_global = change.is_global and type(change.node.thing) is not ContextVar
-    return is_a_global and any(type(value) not in SCALARS for value in change.added())
 
 
 def _has_a_tensor(value: Any) -> bool:
