@@ -96,6 +96,6 @@ The fuzzer found the first four, and an independent tester, a model, the others.
 
 ## What remains
 
-- A number that one block leaves in a global for another is not seen here, as with `layers`. Nor is [a value in a queue, or a number that every block writes](bugs/block-leaves-a-value-unseen.md).
+- A number that one block leaves in a global for another is not seen here, as with `layers`. A value in a queue, or a number that every block writes, [stops the run](bugs/block-leaves-a-value-unseen.md).
 - A branch that first calls the blocks more often after step 4, or goes by a shape alone to a value that was dropped, stops the run.
-- A container of over 512 items is not watched.
+- Of a container of over 512 items, only new tensors with a gradient are noticed.

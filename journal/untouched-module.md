@@ -56,7 +56,7 @@ It also stays on the tape. Simply running it would have changed the seeds of lat
   The search remains in `cutting/older_builds.py`, since a stored run must keep its choice. For a new run it only prints the upgrade step.
 - **Modes.** A root in eval mode gets `train()`, as after `from_pretrained`, unless the builder has set the mode of a part. Then all modes stay as built, which is what its plain loop has.
   The flags alone cannot tell the two apart, so the calls are noted. To undo only the root's `eval()` would match neither a loop that calls `train()` nor one that does not.
-  At first every call counted. An independent tester showed that peft and `weight_norm` copy a parent's mode by such a call, which turned all dropout off. Only the job's own code counts now.
+  At first every call counted. An independent tester showed that peft and `weight_norm` copy a parent's mode by such a call, which turned all dropout off. A library's call now counts [unless it is such a copy](bugs/library-s-mode-is-undone.md).
   And a part that only `from_pretrained` has left in eval mode gets `train()` too, as within `get_peft_model`, unless it is wholly frozen.
 
 ## Stored runs

@@ -9,10 +9,12 @@
     calls.py, values.py      see the calls in `forward`, and describe their results
     trial.py, finding.py     find the cuts in the preflight, and compare the layers with the whole model
     piece.py, replay.py      are a layer and its pass. passing.py chooses what it passes on
+    shared_replay.py         lets consecutive layers share one replay, if twins.py finds their blocks alike
 
 A pass may change objects too:
 
     objects.py, reach.py     find them and compare them. named_code.py and state.py say who could read a change
+    snapshot.py              is the quick part of that. opaque.py watches what cannot be compared
     changes.py, effects.py   put a call's changes into the log, or hide them (hidden.py, unknown.py)
     roles.py                 learns in the trial which to log
     undoing.py               undoes what `forward` had no time to put back
