@@ -193,7 +193,8 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A skipped step was decided by a guess, and needed a new layout](skip-needed-a-new-layout.md) | fixed |
 | [A flipped bit in a rotary table trained wrong steps, and then ended the run](flip-in-a-constant.md) | fixed |
 | [After a flipped bit, `after_update` missed a step, or got only wrong weights](after-update-is-lost-with-a-corrupt-replica.md) | fixed |
-| [A late value in a queue, or in a number that every block writes, does not reach later layers](block-leaves-a-value-unseen.md) | **open** |
+| [A late value in a queue, or in a number that every block writes, does not reach later layers](block-leaves-a-value-unseen.md) | fixed |
+| [Under a root in eval mode, a mode that a library had chosen was undone](library-s-mode-is-undone.md) | fixed |
 | [A `model` trained differently from the module, on a branch that the first micro-batch skipped](late-branches-train-another-model.md) | fixed |
 | [A block that first uses another layer's weight after step 1, and only to choose, chooses wrongly](late-choice-by-a-stand-in.md) | fixed |
 | [With any `unchecked` name, a count that has no name of its own gets no trial](unchecked-hides-other-counts.md) | fixed |
@@ -599,6 +600,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [A mask by length was refused as another branch](mirrored-comparison-is-another-branch.md) | fixed |
 | [Four layers that only log or guard are refused](layers-that-only-log-are-refused.md) | fixed |
 | [A resume was now and then refused for a time that its job held](short-clock-reading-is-a-setting.md) | fixed |
 | [Sound shards with a fixed pattern are refused, and their stored run then needs a fork](sound-shards-look-misread.md) | fixed |
