@@ -260,6 +260,12 @@ def with_a_scratch_value(h: Tensor) -> Tensor:
     return h * STATE.damping
 
 
+def with_a_setting_that_is_off(h: Tensor) -> Tensor:
+    if h.max() > 100 and LOG.disabled:
+        SHARED["damping"] = 0.5
+    return h * SHARED["damping"]
+
+
 def with_a_cache_on_disk(h: Tensor) -> Tensor:
     path = Path(os.environ["TOP"], f"table of step {current_step()}")
     if path.exists():
@@ -312,7 +318,7 @@ SOUND = {
     "logs": [*of(logs_the_time), AfterStepLogs, Hooked],
     "more logs": [Guarded, LogsHeldClocks, *of(logs_its_seconds, logs_a_magnitude)],
     "an update of another key": of(updates_an_item, logs_the_item),
-    "globals of all": of(*[with_a_growing_table, with_a_scratch_value] * 2),
+    "globals of all": of(*[with_a_growing_table, with_a_scratch_value, with_a_setting_that_is_off] * 2),
     "another key": of(sets_an_item, logs_the_item),
     "a cache": of(with_a_cache, lambda h: with_a_cache(h) * 2),
     "a setting that is off": [partial(Flagged, False), *of(lambda h: h * SHARED["damping"])],

@@ -55,22 +55,28 @@ def global_uses(code: PassCode, run: Callable[[], object]) -> GlobalUses:
     if not uses:
         return GlobalUses()
     varying = _what_varies(code)
-    stores = Flow(code, varying).stores
+    flow = Flow(code, varying)
     not_run: set[ast.AST] = set()
-    if any(not stores.isdisjoint(nodes) for nodes in uses.values()):  # Only then is one more pass worth its time.
+    if any(not flow.stores.isdisjoint(nodes) for nodes in uses.values()):  # Only then is one more pass worth its time.
         not_run = _statements_not_run(code, run)
-        stores = Flow(code, varying, not_run).stores
-    written = tuple(place for place, nodes in uses.items() if not stores.isdisjoint(nodes))
+        flow = Flow(code, varying, not_run)
+    written = tuple(place for place, nodes in uses.items() if not flow.stores.isdisjoint(nodes))
+    ungated = flow.stores.difference(node for branch in flow.gated for node in ast.walk(branch))
+    by_input_alone = [place for place in written if not ungated.isdisjoint(uses[place])]
     lines = ((place, Flow(code, nodes).acts_at) for place, nodes in uses.items())
     return GlobalUses(
         written=written,
         acted_on=tuple((place, line) for place, line in lines if line),
-        flags=tuple(_flags(code, uses, written, not_run)),
+        flags=tuple(_flags(code, uses, written, by_input_alone, not_run)),
     )
 
 
 def _flags(
-    code: PassCode, uses: dict[Place, list[ast.AST]], written: Collection[Place], not_run: set[ast.AST]
+    code: PassCode,
+    uses: dict[Place, list[ast.AST]],
+    written: Collection[Place],
+    by_input_alone: Collection[Place],
+    not_run: set[ast.AST],
 ) -> Iterator[tuple[Place, str]]:
     """A pass that has just acted on such a place has not set it.
 
@@ -81,7 +87,7 @@ def _flags(
     def nodes_of(place: Place) -> list[ast.AST]:
         return [node for other, nodes in uses.items() if overlaps(place, other) for node in nodes]
 
-    for place in (place for place in written if _ANY not in place):
+    for place in (place for place in by_input_alone if _ANY not in place):
         kept: list[Key] = [node for other in written for node in nodes_of(other) if node not in idle]
         kept += [f".{name}" for name in code.assigned]
         nodes = nodes_of(place)

@@ -182,6 +182,8 @@ class Flow:
         """The methods through which they change a tensor or a module in place."""
         self.steered_calls: set[str] = set()
         """The names of all that is called only if they have certain values."""
+        self.gated: set[ast.If] = set()
+        """The branches that they steer only together with another condition, which may be a setting that is off."""
         self._code, self._marked = code, set[Key]()
         self._items: set[Item] = set()
         """What is marked of those keys that may not be marked as a whole."""
@@ -192,7 +194,7 @@ class Flow:
         """The functions that are called under an `if` on a marked value."""
         size = -1
         while size != (size := len(self._marked) + len(self._items) + len(self._mutated) + len(self._steered)):
-            self.acts_at, self.changes = "", set()
+            self.acts_at, self.changes, self.gated = "", set(), set()
             for self._function in code.globals:
                 self._versions: dict[str, str] = {}
                 """A local variable that is assigned anew, outside any loop or branch, gets a new name."""
@@ -219,6 +221,9 @@ class Flow:
         for part in ast.iter_child_nodes(statement):
             (inner if isinstance(part, ast.stmt | ast.ExceptHandler | ast.match_case) else header).append(part)
         is_marked = any(map(self._is_marked, header))
+        if isinstance(statement, ast.If) and (is_marked or is_steered or self._function in self._steered):
+            others = (one for one in _conditions(statement.test) if not self._is_marked(one))
+            self.gated.update([statement] if any(ast.unparse(one) != "self.training" for one in others) else [])
         nodes = [node for part in header for node in ast.walk(part)]
         discarded = [node.body for node in nodes if isinstance(node, ast.Lambda)]
         discarded += [statement.value] if isinstance(statement, ast.Expr) else []
@@ -453,6 +458,11 @@ def updated_items(call: ast.Call) -> dict[str, ast.expr]:
         items += zip(keys, argument.values, strict=True)
     is_known = called_name(call) == "update" and all(isinstance(key, str) for key, _ in items)
     return {str(key): value for key, value in items} if is_known else {}
+
+
+def _conditions(test: ast.expr) -> list[ast.expr]:
+    """All that must hold."""
+    return test.values if isinstance(test, ast.BoolOp) and isinstance(test.op, ast.And) else [test]
 
 
 def _has_a_star(values: ast.Tuple) -> bool:
