@@ -17,7 +17,7 @@ These are the cases that the project admitted at e10640cc. Three more are fixed:
 | [A late finding, after a full store or among many lost hosts](bugs/full-store-drops-the-reserve.md) | Stands for a store that is too small. Fixed among many lost hosts, where the default now keeps a fifth. |
 | [A rare miscalculation](bugs/sampling-misses-rare-faults.md) | Stands for any sampling. `--checks all` closes it, and is off only for its cost. |
 | A host that goes wrong in every step, and leaves within 32 (the same entry) | [An attempt](bugs/wrong-host-leaves-before-its-check.md) let a slow host hold up every step. Its last step is now checked when it leaves, if another machine holds its stage. |
-| A stage with no room for a witness (the same entry) | [An attempt](bugs/updates-without-a-witness-were-sampled.md) exceeded `--memory`. **Left:** send one piece at a time. |
+| A stage with no room for a witness (the same entry) | [An attempt](bugs/updates-without-a-witness-were-sampled.md) exceeded `--memory`. A spare now serves. **Left:** a witness that keeps the stage on its disk. |
 | [A bar is forgotten](bugs/bar-for-wrong-results-is-forgotten.md) | Fixed for a machine. [A bar of one host](bugs/bar-of-a-host-ends-with-its-process.md) ends with its process. Passing it on worked in one case of three. **Left:** keep the hosts beside it in the ledger. |
 | [A finding is lost in a stop without the store](bugs/finding-lost-in-a-stop-without-the-store.md) | Stands. Nothing that was written survives. |
 | [A layer acts on the clock](bugs/layer-reads-the-clock.md), or [on a count](bugs/count-that-no-trial-reaches.md) | Both stand. |

@@ -65,6 +65,23 @@ def test_a_witness_needs_another_machine_with_the_memory(hosts: tuple[int, ...],
 
 
 @jitters
+@pytest.mark.usefixtures("no_room_for_witnesses")
+def test_a_spare_that_is_too_slow_for_passes_repeats_the_updates_of_a_stage_without_a_witness(
+    seed: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    script = Script(scenario((0, 1, 1, 1), _SHAPE, LayoutConfig(2, 2, "1f1b"), 0.2, steps=90), seed)
+    script.declare("slow_worker")
+    script.until_event(events.Stepped, step=2)
+    slow = max(script.dp_groups(), key=len)[1]
+    slow.speed_factor = 0.05
+    script.until_event(events.Stepped, step=20)
+    assert all(slow.name in command.layout.workers for command in script.commands(m.Assign))
+    ((checked, _),) = (sorted(group, key=lambda one: one is slow) for group in script.dp_groups() if slow in group)
+    spoil(script, lambda worker, step: worker == checked.name and step == 22 and not script.evicted(), monkeypatch)
+    script.until(lambda: checked.name in script.evicted())
+
+
+@jitters
 @pytest.mark.parametrize("is_lasting", [False, True])
 def test_a_machine_that_keeps_losing_disputes_puts_the_steps_that_it_computed_alone_in_doubt(
     seed: int, is_lasting: bool, monkeypatch: pytest.MonkeyPatch

@@ -7,7 +7,7 @@ A stage that is all in one rack gets a witness in another of its site, which kee
 """
 
 from collections import Counter
-from collections.abc import Container, Mapping
+from collections.abc import Collection, Container, Mapping
 
 from msgspec.structs import replace
 
@@ -54,6 +54,26 @@ def add_witnesses(layout: Layout, costs: Costs, reports: Mapping[str, m.Report],
                 layout = witnessed
                 break
     return layout
+
+
+def enlist_spares(layout: Layout, costs: Costs, reports: Mapping[str, m.Report], spares: Collection[str]) -> Layout:
+    """If no placed worker has the memory to be a stage's witness, one of the `spares` joins it, with no micro-batch."""
+    if not spares or layout.bidirectional or len(m.machines_of(layout.workers)) == 1:
+        return layout
+    groups, quotas, left = list(layout.dp_groups), list(layout.quotas), sorted(spares)
+    for stage, holders in enumerate(add_witnesses(layout, costs, reports, ()).replica_groups):
+        machine, *others = m.machines_of(holders)
+        if others:
+            continue
+        site, memory = reports[holders[0]].peer.site, costs.stage_memory(layout, stage)
+        for spare in left:
+            peer = reports[spare].peer
+            if m.machine_of(spare) != machine and peer.site == site and peer.memory >= memory:
+                groups[stage] += (spare,)
+                quotas[stage] += (0,)
+                left.remove(spare)
+                break
+    return replace(layout, dp_groups=tuple(groups), quotas=tuple(quotas))
 
 
 def racks_in(layout: Layout, reports: Mapping[str, m.Report]) -> dict[str, str | None]:

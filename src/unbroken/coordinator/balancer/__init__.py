@@ -33,7 +33,7 @@ from unbroken.coordinator.balancer.thin_links import ThinLinks
 from unbroken.coordinator.balancer.unsteady import UnsteadyWorkers
 from unbroken.coordinator.config import CoordinatorConfig
 from unbroken.coordinator.membership import Membership
-from unbroken.coordinator.witnesses import checks_all, racks_in
+from unbroken.coordinator.witnesses import checks_all, enlist_spares, racks_in
 from unbroken.plan.budget import Budget
 from unbroken.plan.candidate import ThinLink, WorkerSpec, is_in_one_rack
 from unbroken.plan.cost_model import REMOTE_BYTES_PER_SECOND
@@ -349,7 +349,12 @@ class Balancer:
 
     def _plan_for_waiting_workers(self, request: Request) -> Layout:
         self._drop_search()
-        return self.planning.plan(request).layout
+        return self._with_spares_as_witnesses(self.planning.plan(request).layout, request.workers)
+
+    def _with_spares_as_witnesses(self, layout: Layout, workers: Iterable[WorkerSpec]) -> Layout:
+        """A slow spare only has to keep up with the updates. A thin link would hold up every sum."""
+        spares = {worker.id for worker in workers if not worker.thin_link}.difference(layout.workers)
+        return enlist_spares(layout, self._costs, self._membership.live, spares)
 
     def _drop_search(self) -> None:
         """What the search was to look into is left to the next."""
@@ -405,6 +410,8 @@ class Balancer:
         if len(set(map(m.machine_of, plan.layout.workers))) == 1 and checks_all(self._membership.live):
             self.proposal = self.layout if has_learners else None  # The second machine stays, however slow it is.
             return self.layout
+        if (witnessed := self._with_spares_as_witnesses(plan.layout, candidates)) != plan.layout:
+            plan = Plan(witnessed, self.planner.predict(witnessed, candidates))
         placed = set(plan.layout.workers)
         faster = placed <= members and self._challenge(plan, seconds, candidates, foreseeable)
         # A repair may have left a group on one host, or in one rack.
