@@ -2052,4 +2052,5 @@ No independent reader has seen these answers.
 | `test_a_spot_check_that_is_first_to_get_an_edited_example_blames_no_worker` | It expected exit 2 in the next epoch. It now has one epoch, and expects exit 1, both causes in the message, and no eviction. |
 | `test_an_edited_example_on_a_server_stops_the_run` | Its checker is given the old examples for the steps before the edit, so that it does not race with the worker. The assertions are the same. |
 
+The audit's `counter.py` names its folder of traps in `unpinned_files`, since [a flag file is now pinned](bugs/layer-acts-on-a-flag.md). No fault, limit or seed has changed.
 `test_so_it_does_if_a_script_makes_the_mount` now expects a host with a member of etcd to wait, where it expected it to begin.

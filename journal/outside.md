@@ -27,7 +27,7 @@ These were [left at first](bugs/layer-acts-on-a-flag.md), since each looks like 
 |---|---|---|
 | whether a file exists | Refuse the layer. | Not built. It would refuse an optional file, and each switch for debugging that the reading misjudges. |
 | | Take a file that appears within its step for the job's own. | Not built. A user's `touch` nearly always falls within a step. |
-| | **Pin the answer, unless it decides a write of a file.** | Chosen. |
+| | **Pin the answer, unless it decides a `save`, or the job writes that very file.** | Chosen. |
 | a global of all layers | Refuse a write that depends on a tensor's values. | Not built. A rotary table grows by the largest position. |
 | | **Refuse if the pass acted on it without setting it, and no kept value guards the write.** | Chosen. A cache asks whether it is filled, and a flag does not. |
 | a held clock | **Search what the layer can reach for the clocks themselves.** | Chosen. The search is that for counts. |
@@ -47,7 +47,7 @@ The exemption of every short text from the pins. And one of two tests for "this 
 
 ## What remains
 
-- A clock that a library reads for the layer. A flag that is found by listing a folder, or that also decides a write of a file.
+- A clock that a library reads for the layer. A flag that is found by listing a folder, or that also decides a `save` or a `dump`.
 - A global that is set by its own old value, as a running maximum is, and an object that layers share through their builders. Only a spot check finds those.
 
 ## Cost

@@ -5,6 +5,7 @@ import logging
 import math
 import os
 import subprocess
+import sys
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator
@@ -162,7 +163,19 @@ def by_a_flag_file(h: Tensor) -> Tensor:
 
 
 def by_a_folder_s_file(h: Tensor) -> Tensor:
-    return h / 2 if os.path.isfile(os.environ["TOP"] + "/flag") else h
+    if os.path.isfile(os.environ["TOP"] + "/flag"):
+        sys.stderr.write("halved\n")
+        return h / 2
+    return h
+
+
+def with_a_cache_in_a_text(h: Tensor) -> Tensor:
+    path = Path(os.environ["TOP"], f"factor of step {current_step()}")
+    if path.exists():
+        return h * float(path.read_text())
+    (draft := Path(f"{path} {os.getpid()}")).write_text("2")
+    draft.rename(path)
+    return h * 2
 
 
 def sets_and_reads(h: Tensor) -> Tensor:
@@ -311,7 +324,7 @@ OTHERS = {
     "a flag file": of(by_a_flag_file),
     "a file by its name": of(by_a_folder_s_file),
     "an optional file": of(by_an_optional_file),
-    "a cache on disk": of(with_a_cache_on_disk),
+    "a cache on disk": of(with_a_cache_on_disk, with_a_cache_in_a_text),
     "a guard that clips": [partial(Guarded, clips=True)],
 }
 SOUND = {

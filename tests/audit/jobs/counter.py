@@ -211,4 +211,5 @@ def job(
         micro_batch=4,
         steps=steps,
         clip_norm=0.5,
+        unpinned_files=TRAPS or None,  # A machine's flaws, which the layers look for there.
     )

@@ -34,7 +34,8 @@ _NOW_BY_DEFAULT = {time.localtime: 0, time.gmtime: 0, time.ctime: 0, time.asctim
 """With no more than so many arguments, these read the clock too."""
 _NOW = {"now", "utcnow", "today"}
 _READS_A_FILE = re.compile(r"open|read_(text|bytes|csv|json)|loadtxt|genfromtxt|fromfile")
-_WRITES_A_FILE = re.compile(r"save(z.*|txt|_file)?|dump|write.*|tofile|to_(csv|json)|touch|copyfile|.*download.*")
+_WRITES_A_FILE = re.compile(r"save(z.*|txt|_file)?|dump|tofile|to_(csv|json)|copyfile|.*download.*")
+"""A plain `write` may be to a log. If it is to the very file, the steps see that."""
 _NOT_READ = ("torch", "transformers", "peft")
 """Their layers use none of these, and to parse them would slow every start."""
 
