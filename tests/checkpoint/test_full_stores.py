@@ -102,11 +102,11 @@ def test_a_stop_deletes_only_after_a_clean_up_has_not_helped_and_at_most_twice()
 
 
 def test_a_clean_up_deletes_side_by_side() -> None:
-    def delete_with_another(path: str) -> None:
+    def delete_with_another(*paths: str) -> None:
         if not is_first.acquire(blocking=False):
             met.set()
         assert met.wait(PATIENCE)
-        files.data.pop(path)
+        Files.delete(files, *paths)
 
     files, is_first, met = _saved(100, 200, 300), threading.Lock(), threading.Event()
     files.delete = delete_with_another

@@ -142,7 +142,7 @@ def test_a_fourth_checkpoint_is_kept_for_the_hosts_that_were_silent_for_over_an_
 def test_the_mark_does_not_wait_for_a_clean_up() -> None:
     save(files := Files(), 0, 1, 2, 3, 4, 5)
     deleting, may_go_on = threading.Event(), threading.Event()
-    files.delete = lambda _: (deleting.set(), may_go_on.wait())
+    files.delete = lambda *_: (deleting.set(), may_go_on.wait())
     (storage := Storage(files)).thread.clean_up(CleanUp(seq(0, 6), 6))
     assert deleting.wait(PATIENCE)
     storage.thread.submit(MarkInDoubt(finding(6), 6))
@@ -153,7 +153,7 @@ def test_the_mark_does_not_wait_for_a_clean_up() -> None:
 def test_the_mark_names_a_checkpoint_that_a_clean_up_for_a_lost_host_will_keep() -> None:
     save(files := Files(), 0, 100, 200, 800, 950, 1000)
     delete, deleting, may_go_on = files.delete, threading.Event(), threading.Event()
-    files.delete = lambda path: (deleting.set(), may_go_on.wait(), delete(path))
+    files.delete = lambda *paths: (deleting.set(), may_go_on.wait(), delete(*paths))
     (storage := Storage(files)).thread.clean_up(CleanUp(seq(0, 1001), 250, (OpenChecks("a", 250, 0.0),)))
     assert deleting.wait(PATIENCE)
     failure = in_doubt.record(files, finding(1001), 1001, 10**6)
@@ -211,7 +211,7 @@ def test_a_full_store_is_cleaned_up_although_the_open_checks_cannot_be_written()
         raise StoreError(f"No space is left for {path}.")
 
     files.put = files.create = full
-    files.delete = lambda _: deleting.set()
+    files.delete = lambda *_: deleting.set()
     (storage := Storage(files)).thread.clean_up(CleanUp(seq(0, 6), 6, (OpenChecks("a", 6, time.time()),)))
     assert deleting.wait(PATIENCE)
     storage.thread.close(0)

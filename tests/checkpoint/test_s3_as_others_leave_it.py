@@ -97,7 +97,7 @@ def expect_the_listing(folder: str, path: str) -> None:
         pytest.fail(str(error))
 
 
-@pytest.mark.parametrize("folder", ["pins/2", pytest.param("pins/0", marks=open_bug("listing-fails-for-one-key"))])
+@pytest.mark.parametrize("folder", ["pins/2", "pins/0"])
 def test_keys_for_one_folder_can_list_it_even_if_it_has_a_marker(
     serve: Serve, monkeypatch: pytest.MonkeyPatch, folder: str
 ) -> None:

@@ -33,9 +33,10 @@ class Files:
             self.put(path, data)
         return absent
 
-    def delete(self, path: str) -> None:
-        if self.data.pop(path, None) is not None:
-            self.changed(path)
+    def delete(self, *paths: str) -> None:
+        for path in paths:
+            if self.data.pop(path, None) is not None:
+                self.changed(path)
 
     def list(self, prefix: str) -> list[str]:
         folder = prefix + "/"
@@ -123,6 +124,11 @@ class Client:
 
     def __getattr__(self, method: str) -> Callable[..., Any]:
         return partial(self._request, method)
+
+    def delete(self, *paths: str) -> None:
+        """Each object takes a request, so a fault may come between any two."""
+        for path in paths:
+            self._request("delete", path)
 
     def _request(self, method: str, *arguments: Any) -> Any:
         if self._pauses and self._has_asked and self._storage.world.chance(0.3):

@@ -18,6 +18,7 @@ exception is in `_append_to_a_full_store`.
 from collections.abc import Collection
 from contextlib import suppress
 from functools import partial, reduce
+from itertools import groupby
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -49,7 +50,8 @@ from unbroken.numerics.digests import digest
 
 ABORTED = 0
 """What `commit` gives for an attempt that cannot count, in place of the newest saved step. No checkpoint has step 0."""
-_DELETES_PER_FENCE = 128
+_CALLS_PER_FENCE, _DELETES_PER_CALL = 6, 120
+"""S3's client has 20 requests of a call in flight. At 20 ms each, that comes to the 3,500 a second that AWS takes."""
 
 
 class Retention(NamedTuple):
@@ -158,7 +160,9 @@ def clean_up(
     With a `system`, files are deleted side by side, on its threads.
     """
     files = ledger.store.list("saves")  # Before the ledger is read, so that it knows the timelines of all these files.
-    earlier = sorted({one for one in map(attempt_of, files) if one and one[1] < current}.union(given_up))
+    # A writer's shards differ only in the number at their end, and there are far fewer writers than files.
+    found = map(attempt_of, {path[: path.rfind("-") + 1] for path in files})
+    earlier = sorted({one for one in found if one and one[1] < current}.union(given_up))
 
     def decide(state: LedgerState) -> list[c.Change]:
         ledger.deleted.update(save.manifest for save in deleted_for_room(ledger.store, state, files))
@@ -206,7 +210,8 @@ def deleted_for_room(store: Store, state: LedgerState, files: Collection[str]) -
 
     That is only ever one, which is neither the newest nor kept for good, and has no file left among the `files`.
     """
-    listed = {step_of(path) for path in files if is_own_file(path)}
+    by_folder = groupby(files, key=lambda path: path.rpartition("/")[0])
+    listed = {step_of(name) for name, paths in by_folder if any(map(is_own_file, paths))}
     gone = [save for save in state.checkpoints if save.step not in listed]
     is_spare = len(gone) == 1 and gone[0].step in prunable_steps(state) and gone[0].step != state.newest_step
     return gone if is_spare and store.get(gone[0].manifest, LARGEST_MANIFEST) is None else []
@@ -293,21 +298,35 @@ def _delete_unneeded(ledger: Ledger, state: LedgerState, files: list[str], syste
     """`files` were listed before `state` was read, and `state` is durable."""
     # Old permanent checkpoints have long been tidied, and reading all their manifests would take ever longer.
     settled = {save.step for save in state.checkpoints[:-KEPT] if save.is_permanent}
-    needed = {path for path in files if step_of(path) in settled}
-    for save in (save for save in (*state.checkpoints, *state.set_aside) if save.step not in settled):
-        needed.add(manifest_path(save.step))
+    saves = [save for save in (*state.checkpoints, *state.set_aside) if save.step not in settled]
+    needed, untouched = set[str](), set(settled)
+    for save in saves:
         try:
-            needed |= {save.manifest, *(shard.path for shard in catalog.manifest_of(ledger.store, save).shards)}
+            needed.update(_shard_paths(ledger, save), [save.manifest, manifest_path(save.step)])
         except Damaged:
-            needed |= {path for path in files if step_of(path) == save.step}
-    unneeded = [path for path in files if path not in needed and _can_never_count(state, path)]
+            untouched.add(save.step)
+    for save in set(ledger.files).difference(saves):
+        ledger.files.pop(save, None)
+    others = (path for path in files if path not in needed and step_of(path) not in untouched)
+    unneeded = [path for path in others if _can_never_count(state, path)]
     if system is None:
         for path in unneeded:
             FencedStore(ledger).delete(path)
         return
-    for first in range(0, len(unneeded), _DELETES_PER_FENCE):
+    per_fence = _CALLS_PER_FENCE * _DELETES_PER_CALL
+    for first in range(0, len(unneeded), per_fence):
+        paths = unneeded[first : first + per_fence]
+        calls = [paths[call::_CALLS_PER_FENCE] for call in range(min(_CALLS_PER_FENCE, len(paths)))]
         ledger.read()  # The fence. These deletes are safe at any later time, so it only ends useless work.
-        side_by_side(system, ledger.store.delete, unneeded[first : first + _DELETES_PER_FENCE])
+        side_by_side(system, lambda some: ledger.store.delete(*some), calls)
+
+
+def _shard_paths(ledger: Ledger, save: c.Save) -> frozenset[str]:
+    if (paths := ledger.files.get(save)) is None:
+        paths = frozenset(shard.path for shard in catalog.manifest_of(ledger.store, save).shards)
+    if save.checksum:  # An older format's entry names no particular manifest.
+        ledger.files[save] = paths
+    return paths
 
 
 def _can_never_count(state: LedgerState, path: str) -> bool:

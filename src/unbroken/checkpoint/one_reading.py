@@ -73,9 +73,10 @@ class OneReadingStore:
         self._forget(path)
         return self._store.create(path, data)
 
-    def delete(self, path: str) -> None:
-        self._forget(path)
-        self._store.delete(path)
+    def delete(self, path: str, *more: str) -> None:
+        for one in (path, *more):
+            self._forget(one)
+        self._store.delete(path, *more)
 
     def _read_the_ledger(self, reading: _Reading) -> None:
         """A run in an older format is not kept, since each of its readers must notice a conversion by itself."""

@@ -13,6 +13,7 @@ from unbroken.checkpoint.store import NoRoom, Store
 from unbroken.checkpoint.store.refusals import FULL_SECONDS
 from unbroken.comm.messages import SequenceNumber
 from unbroken.comm.settings import FEWEST_KEPT
+from unbroken.comm.system import REAL_SYSTEM
 
 
 class RoomToLaunch:
@@ -44,4 +45,4 @@ class RoomToLaunch:
         retention = attempts.retention_for_a_worker(state)._replace(
             keep=self._keep_saves or FEWEST_KEPT, reserve=read_reserve(store), at_most=self._keep_saves or 0
         )
-        attempts.clean_up(ledger, SequenceNumber(0, 0), retention, unfinished, first)
+        attempts.clean_up(ledger, SequenceNumber(0, 0), retention, unfinished, first, REAL_SYSTEM)

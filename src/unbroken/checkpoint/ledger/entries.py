@@ -232,7 +232,10 @@ class StandIn:
     def list(self, prefix: str) -> list[str]:
         return [entry_path(1)] if prefix == FOLDER else self._store.list(prefix)
 
-    def put(self, path: str, data: object = None) -> NoReturn:
-        raise Damaged(f"{path} cannot be changed, since the run's ledger is behind.")
+    def put(self, path: str, data: object) -> NoReturn:
+        self.delete(path)
 
-    create = delete = put
+    create = put
+
+    def delete(self, path: str, *more: str) -> NoReturn:
+        raise Damaged(f"{path} cannot be changed, since the run's ledger is behind.")

@@ -5,6 +5,7 @@ directory   the backend for a local or shared directory; `temp_files` has its un
 s3          the backend for S3; `s3_variables` checks its settings
 probe       checks that a store refuses to create a file twice
 refusals    tells a store that stays full from one that fails a write now and then
+sending     tells from the kernel that an upload to S3 gets on
 timeouts    detects a store that hangs, and repeats a request that does
 """
 

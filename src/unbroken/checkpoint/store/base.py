@@ -79,8 +79,8 @@ class Store(Protocol):
     def list(self, prefix: str) -> list[str]:
         """The sorted paths of all objects at any depth in the folder `prefix` ("" is the root)."""
 
-    def delete(self, path: str) -> None:
-        """Removes the object if it exists. The removal is durable on return."""
+    def delete(self, path: str, *more: str) -> None:
+        """Removes those of the objects that exist, in any order. The removals are durable on return."""
 
 
 def path_parts(path: str, location: str) -> list[str]:

@@ -5,6 +5,7 @@ is a gateway that may delay or lose a request, which the `Store` interface allow
 """
 
 import itertools
+import os
 import queue
 from collections.abc import Callable
 from typing import Any, cast
@@ -50,15 +51,15 @@ class BorrowedStore:
     def create(self, path: str, data: bytes) -> bool:
         return cast(bool, self._ask("create", path, data))
 
-    def delete(self, path: str) -> None:
-        self._ask("delete", path)
+    def delete(self, path: str, *more: str) -> None:
+        self._ask("delete", path, *map(os.fsencode, more))  # A field of a message has bytes or text, and never both.
 
     def list(self, prefix: str) -> list[str]:
         return cast("list[str]", self._ask("list", prefix))
 
     def _ask(self, method: StoreMethod, path: str, *arguments: bytes | int | None) -> Any:
         if not (lender := self.lender):
-            return getattr(self._own, method)(path, *arguments)
+            return _call(self._own, method, path, arguments)
         if any(map(_is_too_large, arguments)):
             raise StoreError(_TOO_LARGE.format(path))
         number, patience = next(self._numbers), self._patience
@@ -81,7 +82,7 @@ class BorrowedStore:
 def serve(store: Store, request: StoreRequest) -> StoreReply:
     """The lender's side."""
     try:
-        if _is_too_large(result := getattr(store, request.method)(request.path, *request.arguments)):
+        if _is_too_large(result := _call(store, request.method, request.path, request.arguments)):
             raise StoreError(_TOO_LARGE.format(request.path))
     except NoRoom as error:
         return StoreReply(request.number, None, "no room", str(error))
@@ -90,6 +91,10 @@ def serve(store: Store, request: StoreRequest) -> StoreReply:
     except UnbrokenError as error:
         return StoreReply(request.number, None, "failed", str(error))
     return StoreReply(request.number, result)
+
+
+def _call(store: Store, method: StoreMethod, path: str, arguments: tuple[Any, ...]) -> Any:
+    return getattr(store, method)(path, *(map(os.fsdecode, arguments) if method == "delete" else arguments))
 
 
 def _is_too_large(value: object) -> bool:

@@ -68,14 +68,22 @@ class DirectoryStore:
         with self._in_root("list", prefix or ".") as (_, root):
             return sorted(_walk(root, folders, "".join(f"{name}/" for name in folders)))
 
-    def delete(self, path: str) -> None:
-        *folders, name = path_parts(path, self._root)
-        with self._in_root("delete", path) as (stack, root):
+    def delete(self, path: str, *more: str) -> None:
+        by_folder: dict[tuple[str, ...], list[str]] = {}
+        for *folders, name in (path_parts(one, self._root) for one in (path, *more)):
+            by_folder.setdefault(tuple(folders), []).append(name)
+        for parents, names in by_folder.items():
+            self._delete_in(parents, names)
+
+    def _delete_in(self, folders: Sequence[str], names: Sequence[str]) -> None:
+        with self._in_root("delete", "/".join([*folders, names[0]])) as (stack, root):
             chain = [root]
             with suppress(FileNotFoundError):
                 for folder in folders:
                     chain.append(_descend(stack, chain[-1], [folder])[-1])
-                os.unlink(name, dir_fd=chain[-1])
+                for name in names:
+                    with suppress(FileNotFoundError):
+                        os.unlink(name, dir_fd=chain[-1])
             # Sync even if the file was absent: the process that removed it may have died before syncing.
             _sync(chain[-1:])
             _remove_leftovers(stack, chain, folders)

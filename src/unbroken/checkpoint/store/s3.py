@@ -4,7 +4,7 @@ import math
 import re
 import time
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from datetime import timedelta
 from typing import TYPE_CHECKING
 
@@ -28,6 +28,7 @@ from unbroken.checkpoint.store.base import (
 )
 from unbroken.checkpoint.store.owner_check import OwnerCheck
 from unbroken.checkpoint.store.refusals import Refusals
+from unbroken.checkpoint.store.sending import progress_of_sending
 from unbroken.comm.optional_work import note_progress
 from unbroken.errors import Refused
 
@@ -42,7 +43,8 @@ _BYTES_PER_SILENCE = 8 << 20
 # All writers upload their shards at once, so even a small one may queue for long. It gets at least so many silences.
 # A request that really hangs is repeated long before that, by timeouts.py.
 _SHARD_SILENCES = 16
-_CHUNK_BYTES = 256 << 10
+_CHUNK_BYTES, _PAGE_KEYS = 64 << 10, 1000
+_WATCHED_BYTES = 256 << 10  # A smaller upload ends within its time limit on any link that a run can use.
 _MAX_PATIENCE = 16  # Timeouts double when one has struck, up to this factor.
 _DENIALS = (
     *("AccessDenied", "AllAccessDisabled", "InvalidAccessKeyId", "SignatureDoesNotMatch"),
@@ -66,6 +68,7 @@ class S3Store:
             raise Refused("An S3 location looks like s3://bucket/prefix. Keys go in the AWS_* variables.")
         s3_variables.check_variables()
         self._authorities = s3_variables.trusted_authorities()
+        self._port = s3_variables.server_port()
         self._silence_seconds, self._owner = silence_seconds, owner
         self._owner_check = OwnerCheck(self._check_owner)
         self._patience, self._late_size = 1, 0
@@ -165,23 +168,39 @@ class S3Store:
 
     def _files_in(self, folder: str) -> Sequence["ObjectMeta"]:
         """Leaves out the empty objects like `pins/`, with which S3's console and many tools mark folders."""
-        found = self._client().list(folder or None).collect()
-        return [one for one in found if one["size"] or not self._marks_a_folder(one)]
+        files = []
+        for page in self._client().list(folder or None, chunk_size=_PAGE_KEYS):
+            files += [one for one in page if one["size"] or not self._marks_a_folder(one, folder)]
+            note_progress()
+        return files
 
-    def _marks_a_folder(self, empty: "ObjectMeta") -> bool:
+    def _marks_a_folder(self, empty: "ObjectMeta", listed: str) -> bool:
         """The client drops the slash at the end of a marker's key, so no object has the path that it lists."""
+        if empty["path"] == listed:  # No file in that folder has this path, and a policy may forbid asking for it.
+            return True
         key = empty["path"], empty["last_modified"]
         if key not in self._is_marker:
             self._is_marker[key] = self._find(empty["path"]) is None
         return self._is_marker[key]
 
-    def delete(self, path: str) -> None:
+    def delete(self, path: str, *more: str) -> None:
+        """Each object takes a request, but the client makes those side by side, and without the GIL."""
+        for other in more:
+            path_parts(other, self._location)
         with self._request("delete", path):
-            try:
-                self._client().delete(path)
-            except FileNotFoundError as error:
-                if _code(error) != "NoSuchKey":
-                    raise
+            if not self._delete_all([path, *more]) and more:
+                for one in (path, *more):
+                    self._delete_all([one])
+
+    def _delete_all(self, paths: Sequence[str]) -> bool:
+        """False if the client has stopped at an absent object, for which some servers answer with an error."""
+        try:
+            self._client().delete(paths)
+        except FileNotFoundError as error:
+            if _code(error) != "NoSuchKey":
+                raise
+            return False
+        return True
 
     def _find(self, path: str, options: "GetOptions | None" = None) -> "GetResult | None":
         """None if there is no such object. A missing bucket, or a proxy with nothing behind it, also answers 404."""
@@ -231,7 +250,8 @@ class S3Store:
         began, patience = time.monotonic(), self._patience
         timeout = self._silence_seconds * patience * (_silences(path, size) if verb == "write" else 1)
         try:
-            yield
+            with progress_of_sending(self._port) if size > _WATCHED_BYTES else nullcontext():
+                yield
         except (BaseError, OSError, ValueError) as error:
             if time.monotonic() - began >= timeout:
                 self._patience, self._late_size = min(2 * patience, _MAX_PATIENCE), size

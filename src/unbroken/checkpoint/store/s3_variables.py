@@ -63,6 +63,11 @@ def uses_plain_http() -> bool:
     return any(endpoint.lower().startswith("http://") for endpoint in endpoints)
 
 
+def server_port() -> int:
+    url = urlsplit(next((os.environ[name] for name in _ENDPOINTS if name in os.environ), "https://"))
+    return url.port or (80 if url.scheme == "http" else 443)
+
+
 def trusted_authorities() -> bytes | None:
     """The certificates of AWS_CA_BUNDLE, which are trusted beside the system's."""
     if "AWS_CA_BUNDLE" not in os.environ:

@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
 from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
-from typing import NoReturn, TypeVar
+from typing import Generic, NoReturn, TypeVar
 
 from unbroken.checkpoint.store.base import Data, Denied, NoHardLinks, Store, StoreError
 from unbroken.comm.optional_work import NoThread, Work, begin, in_background
@@ -34,6 +34,7 @@ _PROBE_INTERVAL = 0.15  # A hung probe may stay hung after the network is back, 
 _BYTES_PER_SECOND = 1 << 20
 _MARGIN = 3  # It is at least this many times what such requests have recently taken.
 _OVERDUE = 4  # After this many limits, the request and its first two repeats have all had their time.
+_RACE_PIECES = 3  # A repeat must be twice as fast as a read that gets on, while that read gets so many pieces.
 
 
 def request_seconds(deadline: float) -> float:
@@ -153,6 +154,23 @@ def _best_answer(copies: Iterable[Work[T]]) -> Work[T] | None:
     return min((copy for copy in copies if copy.done()), key=lambda copy: bool(copy.exception()), default=None)
 
 
+class _Race(Generic[T]):
+    """A read that gets on, and its repeat. If the repeat is not much faster, the two only share a thin link."""
+
+    def __init__(self, first: Work[T], repeat: Work[T]) -> None:
+        self._first, self._repeat, self._head_start = first, repeat, first.pieces
+        self._is_lost = False
+
+    def judge(self) -> None:
+        gained = self._first.pieces - self._head_start
+        if gained >= _RACE_PIECES and self._repeat.pieces < 2 * gained:
+            self._is_lost = True
+            self._repeat.give_up()
+
+    def has_cancelled(self, copy: Future[T]) -> bool:
+        return self._is_lost and copy is self._repeat
+
+
 class RepeatingStore:
     """Wraps a store so that a request which is late is sent again, each time after twice as long.
 
@@ -160,7 +178,7 @@ class RepeatingStore:
     gateway repeats a request, which the `Store` interface allows for. If the repeats are late too, `on_overdue` is
     called again and again, with the seconds waited. It may raise, to end the wait.
 
-    A read that reports progress is never overdue. When the wait ends, such reads are cancelled.
+    A request that reports progress is never overdue. When the wait ends, such reads are cancelled.
     """
 
     def __init__(
@@ -188,8 +206,8 @@ class RepeatingStore:
     def create(self, path: str, data: bytes) -> bool:
         return self.ask("write", path, partial(self._store.create, path, data), len(data))[0]
 
-    def delete(self, path: str) -> None:
-        self.ask("delete", path, partial(self._store.delete, path))
+    def delete(self, path: str, *more: str) -> None:
+        self.ask("delete", path, partial(self._store.delete, path, *more))
 
     def ask(self, verb: str, path: str, request: Callable[[], T], size: int = 0) -> tuple[T, bool]:
         """Returns the first answer to a `request` that moves `size` bytes, and whether it was repeated."""
@@ -203,23 +221,31 @@ class RepeatingStore:
         sent: dict[Work[T], float] = {}
         waited = due = 0.0  # Counted in polls, so that a freeze of this process is not held against the store.
         pieces, progressed = 0, 0.0
+        race: _Race[T] | None = None
 
         def take(copy: Future[T]) -> None:
             # An error waits for the other copies, which may be its cause, as when they take the last room.
-            if not copy.exception() or all(other.done() for other in list(sent)):
+            if (is_wanted(copy) and not copy.exception()) or all(other.done() for other in list(sent)):
                 done.set()
 
-        def may_repeat() -> bool:
-            """One connection may trickle by itself, so even a read that gets on may have one repeat."""
-            if not pieces or waited - progressed > limit:
-                return True
-            if len(sent) > 1 or not threads.may_race.acquire(blocking=False):
+        def is_wanted(copy: Future[T]) -> bool:
+            return not (race and race.has_cancelled(copy))
+
+        def may_race() -> bool:
+            """One connection may trickle by itself, so even a read that gets on may have one repeat.
+
+            An upload has none, since it could not be cancelled if the link is what is slow.
+            """
+            if verb != "read" or len(sent) > 1 or not threads.may_race.acquire(blocking=False):
                 return False
             at_the_end.callback(threads.may_race.release)
             return True
 
         while True:
-            if waited >= due and may_repeat() and (copy := threads.start(request, f"{verb} {path}", or_here=not sent)):
+            gets_on = pieces and waited - progressed <= limit
+            is_due = waited >= due and (not gets_on or may_race())
+            if is_due and (copy := threads.start(request, f"{verb} {path}", or_here=not sent)):
+                race = _Race(next(iter(sent)), copy) if gets_on else race
                 sent[copy], due = waited, max(limit, 2 * waited)
                 at_the_end.callback(copy.give_up)
                 copy.add_done_callback(take)
@@ -229,14 +255,16 @@ class RepeatingStore:
             self._while_waiting()
             if (so_far := sum(copy.pieces for copy in sent)) > pieces:
                 pieces, progressed = so_far, waited
+            if race:
+                race.judge()
             if waited - progressed > _OVERDUE * limit:
                 threads.slowness[kind] = 2 * slowness  # So a caller that gives up gets through a slow store at last.
-                if answer := _best_answer(sent):
+                if answer := _best_answer(filter(is_wanted, sent)):
                     sent.clear()
                     return answer.result(), True
                 message = f"The store has not answered a request to {verb} {path} for {waited:.0f} s, nor its repeats."
                 self._on_overdue(StoreError(message), waited)
-        answer = _best_answer(sent)
+        answer = _best_answer(filter(is_wanted, sent)) or _best_answer(sent)
         assert answer
         threads.slowness[kind] = max(1.0, _MARGIN * (waited - sent[answer]) / usual, slowness / 2)
         repeated = len(sent) > 1
