@@ -559,6 +559,8 @@ class Permit(_Message, frozen=True):
     shard: ShardId | None
     """None if that checkpoint attempt is over, so that the worker can free what it holds."""
     opened: Opened | None = None
+    heard: int = 0
+    """For `Writing.heard`."""
 
 
 class CopyShards(_Message, frozen=True):
@@ -845,6 +847,8 @@ class Written(_Message, frozen=True):
 
     seq: SequenceNumber
     shards: tuple[tuple[ShardId, Shard], ...]
+    heard: int = 0
+    """For `Writing.heard`."""
 
 
 class Writing(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -872,6 +876,16 @@ class Writing(msgspec.Struct, frozen=True, omit_defaults=True):
     """Of the layer states in `holdings`."""
     opened: Opened | None = None
     """From its last permit."""
+    heard: int = 0
+    """How many entries of `written` the coordinator has confirmed."""
+    skipped: int = 0
+    """How many of them this report leaves out."""
+
+    def as_told_to(self, generation: int) -> "Writing":
+        """Each shard causes reports, so the whole list would cost the square of their number. A successor needs it."""
+        if not self.heard or coordinator_of(generation) != coordinator_of(self.seq.generation):
+            return self
+        return msgspec.structs.replace(self, written=self.written[self.heard :], skipped=self.heard)
 
 
 class Report(_Message, frozen=True, omit_defaults=True):

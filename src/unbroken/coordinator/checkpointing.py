@@ -288,7 +288,7 @@ class Checkpointing:
         elif worker not in attempt.spared:
             attempt.awaited.discard(worker)
             holdings_have_changed = uploads.hear(worker, writing)
-            if was_awaited and writing.written and not attempt.waits_for(worker):
+            if was_awaited and (writing.written or writing.skipped) and not attempt.waits_for(worker):
                 attempt.progress_at = attempt.heard_at = self._wrote_at[worker] = now
             if holdings_have_changed:
                 self._abandon_if_stranded(attempt)
@@ -306,7 +306,7 @@ class Checkpointing:
                 return None
             overdue = self._membership.now - min(self._overdue_since, attempt.started_at)
             opened = Opened(attempt.whole_hash, overdue) if attempt.digests else None
-            return Permit(writing.seq, writing.asks, shard, opened)
+            return Permit(writing.seq, writing.asks, shard, opened, attempt.uploads.heard[worker])
         is_replaced = writing.seq < self._last_seq and not self._may_adopt
         return Permit(writing.seq, writing.asks, None) if is_replaced or writing.seq == self._last_committed else None
 
@@ -422,7 +422,7 @@ class Checkpointing:
             return
         attempt.reinforce_at = now + _REINFORCE_EVERY * self._deadline
         for witness, written in attempt.uploads.plan_witnesses().items():
-            self._out.send([witness], Written(attempt.seq, tuple(written)))
+            self._out.send([witness], Written(attempt.seq, tuple(written), attempt.uploads.heard[witness]))
         if not attempt.has_lost_holders:
             return
         unfit = attempt.spared | self.unable | self._membership.leaving | self._membership.suspected

@@ -30,10 +30,12 @@ class _Group:
     unwritten: set[int]
     orphans: set[int]
     """A shard is also an orphan until its owner has reported."""
-    held: dict[str, frozenset[int]] = field(default_factory=dict)
+    held: dict[str, set[int]] = field(default_factory=dict)
     """By holder."""
     witnessed: dict[str, set[int]] = field(default_factory=dict)
     """By worker, the written shards that it reports."""
+    well_known: set[int] = field(default_factory=set)
+    """The shards that have enough witnesses among the present holders."""
 
     def lacked_by(self, worker: str) -> set[int]:
         return self.unwritten.difference(self.held.get(worker, ()))
@@ -50,12 +52,13 @@ class Uploads:
     def __init__(self) -> None:
         self.written: dict[ShardId, Shard] = {}
         self.holders: dict[str, tuple[Holding, ...]] = {}
+        self.heard: Counter[str] = Counter()
+        """By worker, how many entries of its `Writing.written` are recorded, counted from the first."""
         self._groups: dict[str, _Group] = {}
         self._unwritten_own: dict[str, list[ShardId]] = {}
         """By holder, the shards of its own share that it has not begun. Holders without any have no entry."""
         self._uploading: dict[str, ShardId] = {}
         self._copying: set[str] = set()
-        self._shards_heard: dict[str, int] = {}
         self._turns = 0
 
     @property
@@ -83,9 +86,11 @@ class Uploads:
             if holding.group not in self._groups:
                 indices = range(len(holding.held))
                 self._groups[holding.group] = _Group(frozenset(indices), set(indices), set(indices))
-        for shard_id, shard in writing.written[self._shards_heard.get(worker, 0) :]:
+        known = self.heard[worker] - writing.skipped
+        for shard_id, shard in writing.written[max(known, 0) :]:
             self._record(worker, shard_id, shard)
-        self._shards_heard[worker] = len(writing.written)
+        if known >= 0:  # Otherwise another coordinator has confirmed some. The next permit then asks for them again.
+            self.heard[worker] = writing.skipped + len(writing.written)
         is_changed = writing.holdings != self.holders.get(worker) or writing.is_copying != (worker in self._copying)
         if is_changed:
             self._hold(worker, writing)
@@ -108,6 +113,7 @@ class Uploads:
                 self._groups[name].orphans.add(index)
         for holding in self.holders.pop(worker, ()):
             del self._groups[holding.group].held[worker]
+            self._groups[holding.group].well_known.clear()
         self._unwritten_own.pop(worker, None)
         self._uploading.pop(worker, None)
         self._copying.discard(worker)
@@ -129,15 +135,18 @@ class Uploads:
             holders = list(group.held)
             # Hosts that came together often go together, so those that came later are the better witnesses.
             later = [holder for holder in holders if not any(one.own_count for one in self.holders[holder])]
-            witnesses = Counter(index for holder in holders for index in group.witnessed.get(holder, ()))
-            for index in sorted(group.every - group.unwritten):
-                if (lacking := min(_WITNESSES, len(holders)) - witnesses[index]) > 0:
-                    others = [holder for holder in later if index not in group.witnessed.get(holder, ())]
-                    if len(others) < lacking:
-                        others = [holder for holder in holders if index not in group.witnessed.get(holder, ())]
-                    for turn in range(lacking):  # Far apart, since neighbours often share a host.
-                        holder = others[(index + turn * len(others) // lacking) % len(others)]
-                        plan.setdefault(holder, []).append(((name, index), self.written[name, index]))
+            recent = group.every - group.unwritten - group.well_known
+            witnesses = Counter(index for holder in holders for index in recent & group.witnessed.get(holder, set()))
+            for index in sorted(recent):
+                if (lacking := min(_WITNESSES, len(holders)) - witnesses[index]) <= 0:
+                    group.well_known.add(index)
+                    continue
+                others = [holder for holder in later if index not in group.witnessed.get(holder, ())]
+                if len(others) < lacking:
+                    others = [holder for holder in holders if index not in group.witnessed.get(holder, ())]
+                for turn in range(lacking):  # Far apart, since neighbours often share a host.
+                    holder = others[(index + turn * len(others) // lacking) % len(others)]
+                    plan.setdefault(holder, []).append(((name, index), self.written[name, index]))
         return plan
 
     def plan_copies(self, workers: Iterable[str]) -> Iterator[tuple[str, str, tuple[ShardId, ...]]]:
@@ -185,7 +194,8 @@ class Uploads:
         if writing.is_copying:
             self._copying.add(worker)
         for holding in writing.holdings:
-            self._groups[holding.group].held[worker] = frozenset(compress(count(), holding.held))
+            self._groups[holding.group].held[worker] = set(compress(count(), holding.held))
+            self._groups[holding.group].well_known.clear()
         if uploading and uploading[1] in self._groups[uploading[0]].held.get(worker, ()):
             self._take(worker, uploading)
         own = [(one.group, i) for one in writing.holdings for i in one.own if i in self._groups[one.group].orphans]
@@ -199,11 +209,21 @@ class Uploads:
         group.witnessed.setdefault(worker, set()).add(index)
         if self._uploading.get(worker) == shard_id:
             del self._uploading[worker]
+            self._release(worker, shard_id)
         elif index in group.unwritten:  # Its permit is from before a failover, or before the worker was lost.
             for owner in [owner for owner, own in self._unwritten_own.items() if shard_id in own]:
                 self._set_own(owner, [other for other in self._unwritten_own[owner] if other != shard_id])
         group.unwritten.discard(index)
         group.orphans.discard(index)
+
+    def _release(self, worker: str, shard_id: ShardId) -> None:
+        """A writer frees what it has uploaded. Expecting that spares `_hold`, which visits every shard of the group."""
+        name, index = shard_id
+        self._groups[name].held[worker].discard(index)
+        self.holders[worker] = tuple(
+            one._replace(held=one.held[:index] + b"\0" + one.held[index + 1 :]) if one.group == name else one
+            for one in self.holders[worker]
+        )
 
     def _take(self, worker: str, orphan: ShardId) -> None:
         self._uploading[worker] = orphan

@@ -226,9 +226,6 @@ class WorkerProtocol:
             self._prepared, self._is_vetted = None, False
         if outcome.problem and (task.seq == self.seq or outcome.problem.kind == "corrupt"):
             self.report_problem(outcome.problem)
-        reported = self._writing is not None and self._writing.seq == task.seq  # The writer's thread may come first.
-        if isinstance(task, Snapshot) and outcome.state_hashes.digests and not outcome.problem and not reported:
-            self.wrote(m.Writing(task.seq))
         if task in self._head_starts:
             self._head_starts[task] = outcome
         if task is not self._last_task:
@@ -280,7 +277,7 @@ class WorkerProtocol:
             self._answer,
             self._state_hashes,
             self._problem,
-            self._writing,
+            self._writing and self._writing.as_told_to(self.seq.generation),
             unreachable,
             reached,
             hung_call,
