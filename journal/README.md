@@ -92,6 +92,8 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [ledger.md](ledger.md) | One chain of entries in the store decides who may write and what was saved. |
 | [emergency-checkpoints.md](emergency-checkpoints.md) | Workers save a stop by themselves, with or without a coordinator. |
 | [checkpoint-speed.md](checkpoint-speed.md) | Checkpoints without a stall, a faster export, and `--keep-every`. |
+| [many-shards.md](many-shards.md) | Reports, deletes and listings for checkpoints of 36,000 shards. |
+| [thin-links-to-the-store.md](thin-links-to-the-store.md) | Which uploads and reads are repeated on a thin link. |
 | [checkpoints-under-churn.md](checkpoints-under-churn.md) | A checkpoint outlives its writers and its coordinator. |
 | [no-guesses.md](no-guesses.md) | A lost ledger, a changed buffer and an unknown source are left to the user, and a grown source goes on. |
 | [forks.md](forks.md) | A new run begins from another's checkpoint, with a changed recipe. |

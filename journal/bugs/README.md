@@ -522,6 +522,8 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [Healthy hosts crashed when the network returned](agent-reads-a-closed-line.md) | fixed |
 | [A host waited in silence if its first load of the job hung](first-load-of-the-job-hangs.md) | fixed |
 | [A restore over a thin link choked on its own repeats](restore-chokes-on-its-own-repeats.md) | fixed |
+| [A checkpoint of many shards swamped the coordinator](reports-grow-with-the-square-of-the-shards.md) | fixed |
+| [A checkpoint waited for ever for a writer that had never begun](checkpoint-waits-for-a-writer-that-never-began.md) | fixed |
 | [A host whose terminal had closed exited as if its job had failed](closed-terminal-changes-the-status.md) | fixed |
 | [A job that failed to load only in the workers left the run paused for ever](failed-loads-pause-for-ever.md) | fixed |
 | [A job that mapped one of its functions over spawned processes hung every command](spawned-pool-hangs.md) | fixed |
@@ -622,6 +624,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A new run whose first load was interrupted reported `restored`](interrupted-first-load-is-called-a-restore.md) | fixed |
 | [Under churn, a full worker exceeded `--memory`](replaced-bucket-stays-in-memory.md) | fixed |
 | [Each checkpoint waited for one delete after another](checkpoints-wait-for-deletes-in-a-row.md) | fixed |
+| [Uploads over a thin link were repeated while they got on](uploads-choke-on-their-own-repeats.md) | fixed |
 | [A simulation's test failed only after another test](tests-find-what-others-left.md) | fixed |
 | [On busy hosts, a dead worker's last sighting moved forward, and its eviction was late](sightings-grow-younger.md) | fixed |
 | [The export lacks the extra state of a `model` itself](export-lacks-the-model-s-extra-state.md) | fixed |

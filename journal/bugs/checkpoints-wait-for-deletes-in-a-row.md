@@ -10,6 +10,6 @@ Severity: broken promise. Status: fixed.
 
 **Fix.** Sixteen deletes run side by side, with one look at the ledger for 128 of them. The ledger has already made each of them safe at any later time.
 
-**Cost.** A deposed coordinator may make up to 128 needless deletes.
+**Cost.** A deposed coordinator may make up to 128 needless deletes. [many-shards.md](../many-shards.md) has the later design, for 36,000 shards.
 
 **Test.** `tests/checkpoint/test_full_stores.py::test_a_clean_up_deletes_side_by_side`.

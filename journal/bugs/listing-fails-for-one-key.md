@@ -11,6 +11,6 @@ Severity: broken promise. Status: open.
 
 **Cause.** The client turns each listed key into a path of its own kind. It drops a marker's last slash, so `_marks_a_folder` (checkpoint/store/s3.py) asks whether the object `web` exists, which lies outside the policy. And it gives up the whole listing at a key that is no such path.
 
-**Fix.** None was tried. Never ask for the listed folder's own key. For odd keys, read the listing's pages without that conversion, and refuse only a key that matches the pattern.
+**Fix.** The marker is fixed: the listed folder's own key is never asked for. For odd keys none was tried. One would have to read the listing's pages without that conversion, and to refuse only a key that matches the pattern.
 
-**Test.** In `tests/checkpoint/test_s3_as_others_leave_it.py`, `test_keys_for_one_folder_can_list_it_even_if_it_has_a_marker` is expected to fail with a marker, and `test_one_odd_key_does_not_hide_the_others` for each key.
+**Test.** In `tests/checkpoint/test_s3_as_others_leave_it.py`, `test_keys_for_one_folder_can_list_it_even_if_it_has_a_marker` passes. `test_one_odd_key_does_not_hide_the_others` is expected to fail for each key.
