@@ -47,7 +47,7 @@ The exemption of every short text from the pins. And one of two tests for "this 
 
 ## What remains
 
-- A clock that a library reads for the layer. A flag that is found by listing a folder, or that also decides a `save` or a `dump`.
+- A clock that a library reads for the layer. A flag that is found by `scandir` or in C, or that also decides a `save` or a `dump`.
 - A global that is set by its own old value, as a running maximum is, and an object that layers share through their builders. Only a spot check finds those.
 
 ## Cost

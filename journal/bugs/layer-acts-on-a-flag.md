@@ -11,7 +11,7 @@ So it is with a clock in an attribute: after `self.timer = time.time`, a layer t
 
 **Fix.** Each has [its own evidence](../outside.md#flags-and-held-clocks).
 
-- The steps pin whether a file exists, for each line whose answer can reach a result and fills no cache. So such a job trains until the file comes or goes.
+- The steps pin whether a file exists, or which ones a pattern matches, for each line whose answer can reach a result and fills no cache. So such a job trains until the file comes or goes.
 - A clock is known by its value, in whatever attribute, dictionary, default or variable it is held.
 - A global is refused if a pass has acted on it without setting it, and only the input decides whether it is set.
 

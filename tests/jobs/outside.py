@@ -169,6 +169,11 @@ def by_a_folder_s_file(h: Tensor) -> Tensor:
     return h
 
 
+def by_a_pattern(h: Tensor) -> Tensor:
+    """Other files come and go in that folder."""
+    return h / 2 if any(Path(os.environ["TOP"]).glob("fla?")) else h
+
+
 def with_a_cache_in_a_text(h: Tensor) -> Tensor:
     path = Path(os.environ["TOP"], f"factor of step {current_step()}")
     if path.exists():
@@ -323,6 +328,7 @@ ACTING = {
 OTHERS = {
     "a flag file": of(by_a_flag_file),
     "a file by its name": of(by_a_folder_s_file),
+    "a pattern": of(by_a_pattern),
     "an optional file": of(by_an_optional_file),
     "a cache on disk": of(with_a_cache_on_disk, with_a_cache_in_a_text),
     "a guard that clips": [partial(Guarded, clips=True)],
@@ -351,6 +357,7 @@ class Patient:
 
 def toggle_the_flag(step: int, _: object) -> None:
     """As a user would, from outside."""
+    Path(os.environ["TOP"], f"log of step {step}").touch()
     if step == 2:
         subprocess.run(
             "if [ -e flag ]; then rm flag; else echo 2 > flag; fi", shell=True, cwd=os.environ["TOP"], check=True

@@ -43,6 +43,7 @@ def test_a_hook_that_guards_is_still_tried_for_a_threshold() -> None:
         ("run", "a flag file", False),
         ("reference", "a file by its name", True),
         ("reference", "an optional file", False),
+        ("reference", "a pattern", False),
     ],
 )
 def test_no_step_counts_once_a_file_has_come_or_gone(tmp_path: Path, command: str, case: str, was_there: bool) -> None:
@@ -50,7 +51,7 @@ def test_no_step_counts_once_a_file_has_come_or_gone(tmp_path: Path, command: st
         (tmp_path / "flag").touch()
     words = command, JOB, "--dir", tmp_path / "run", "--json", *["--workers", 1] * (command == "run")
     stopped = unbroken(*words, *sets(case=case, toggles=True), env={"TOP": str(tmp_path)}, status=2)
-    assert f"acts on whether {tmp_path}/flag exists" in stopped.errors and max(stopped.bits()) == 2
+    assert f"acts on whether {tmp_path}/fla" in stopped.errors and max(stopped.bits()) == 2
 
 
 def test_a_layer_may_keep_a_cache_on_a_disk(tmp_path: Path) -> None:

@@ -25,7 +25,8 @@ FOLLOWED = "unbroken.followed"
 PART_READ = "unbroken.part_read"
 """With the arguments of `reading_part`."""
 LISTINGS = frozenset({"os.listdir", "os.scandir"})
-_EVENTS = frozenset(
+GLOBS = frozenset({"glob.glob", "pathlib.Path.glob", "pathlib.Path.rglob"})
+_EVENTS = GLOBS | frozenset(
     {*LISTINGS, "open", "mmap.__new__", "os.rename", NOT_FOUND, STAT, FOLLOWED, PART_READ, *TO_OTHER_PROCESSES}
 )
 _WRITING = os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_APPEND

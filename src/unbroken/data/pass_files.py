@@ -1,5 +1,6 @@
 """Finds the files that the layers and the loss open during the steps, or on whose existence they act."""
 
+import glob
 import inspect
 import linecache
 import os
@@ -12,6 +13,10 @@ from typing import Any
 from unbroken.data import audit
 from unbroken.data.data_paths import DataPaths, is_of_a_run
 from unbroken.data.modules import is_call_for_the_job
+from unbroken.data.names import printable
+from unbroken.data.pins import ABSENT, PRESENT
+from unbroken.events import Pin
+from unbroken.numerics.digests import keyed
 from unbroken.own_modules import is_own_module
 from unbroken.step_number import is_in_a_step
 
@@ -25,7 +30,7 @@ class PassFiles:
         """`written` is as in `DataPlan`."""
         self._paths, self._written, self._is_loading = paths, written, is_loading
         self._opened: dict[str, bool] = {}
-        self._answers: dict[str, list[bool]] = {}
+        self._answers: dict[str, list[Pin]] = {}
         self._logged_reads: Collection[str] = ()
         self._asking_lines: Collection[str] = ()
         self.only_logged: dict[str, bool] = {}
@@ -38,8 +43,8 @@ class PassFiles:
         if asking_lines:
             audit.report_stats_while_alive(self)
 
-    def take(self) -> tuple[dict[str, bool], dict[str, list[bool]]]:
-        """Since the last call: whether the job writes each opened file, and whether each one it asked for was there."""
+    def take(self) -> tuple[dict[str, bool], dict[str, list[Pin]]]:
+        """Since the last call: whether the job writes each opened file, and the answers to its questions."""
         opened, answers = self._opened, self._answers
         self._opened, self._answers = {}, {}
         return {path: is_written for path, is_written in opened.items() if not is_of_a_run(path)}, answers
@@ -49,6 +54,9 @@ class PassFiles:
             return
         if event in (audit.STAT, audit.NOT_FOUND) and not isinstance(arguments[0], int):
             self._note_answer(os.path.abspath(os.fsdecode(arguments[0])), is_there=event == audit.STAT)
+        if self._asking_lines and (pattern := _pattern_in(event, arguments)) and self._is_asked(pattern):
+            names = sorted(map(os.path.basename, glob.glob(pattern, recursive=True, include_hidden=True)))
+            self._answers.setdefault(pattern, []).append(Pin(keyed(*map(printable, names)), 0))
         if not (found := audit.path_in(event, arguments)):
             return
         path, is_written = found
@@ -64,9 +72,24 @@ class PassFiles:
 
     def _note_answer(self, path: str, is_there: bool) -> None:
         """Each question is first noted as answered with yes. A no then takes that one's place."""
-        if self._paths.may_be_data(path) and not OF_THE_HOST.match(path) and _calling_line() in self._asking_lines:
+        if self._is_asked(path):
             answers = self._answers.setdefault(path, [])
-            answers[len(answers) - (not is_there) :] = [is_there]
+            answers[len(answers) - (not is_there) :] = [PRESENT if is_there else ABSENT]
+
+    def _is_asked(self, path: str) -> bool:
+        return self._paths.may_be_data(path) and not OF_THE_HOST.match(path) and _calling_line() in self._asking_lines
+
+
+def _pattern_in(event: str, arguments: tuple[Any, ...]) -> str:
+    """For an event that lists files, the glob that gives them. Each glob calls `scandir`, so that is left out."""
+    if event == "glob.glob":
+        return os.path.abspath(os.fsdecode(arguments[0]))
+    if event in audit.GLOBS:
+        folder = glob.escape(os.path.abspath(arguments[0]))
+        return os.path.join(folder, "**" * event.endswith("rglob"), arguments[1])
+    if event == "os.listdir" and not isinstance(arguments[0], int):
+        return os.path.join(glob.escape(os.path.abspath(os.fsdecode(arguments[0] or "."))), "*")
+    return ""
 
 
 def text_of_line(file: str, number: int) -> str:

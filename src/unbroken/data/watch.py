@@ -238,11 +238,11 @@ class DataWatch:
             elif os.path.isfile(path):  # Otherwise it was a temporary file.
                 yield key, WRITTEN
 
-    def _pin_of_answers(self, path: str, found: list[bool], is_the_job_s: bool) -> Found:
+    def _pin_of_answers(self, path: str, pins: list[Pin], is_the_job_s: bool) -> Found:
         """Whether the file was there. If that has changed within the step, the answer that differs from the pin."""
-        key, pins = self._name_of(path) + EXISTENCE, [PRESENT if is_there else ABSENT for is_there in found]
+        key = self._name_of(path) + EXISTENCE
         pinned = self._of_run.get(key)
-        is_temporary = not pinned and any(found) and not os.path.exists(path)
+        is_temporary = not pinned and PRESENT in pins and not os.path.exists(path)
         if pinned == WRITTEN or is_temporary:
             return
         if is_the_job_s:

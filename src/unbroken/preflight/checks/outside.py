@@ -34,6 +34,7 @@ _NOW_BY_DEFAULT = {time.localtime: 0, time.gmtime: 0, time.ctime: 0, time.asctim
 """With no more than so many arguments, these read the clock too."""
 _NOW = {"now", "utcnow", "today"}
 _READS_A_FILE = re.compile(r"open|read_(text|bytes|csv|json)|loadtxt|genfromtxt|fromfile")
+_LISTS_FILES = {"glob", "iglob", "rglob", "listdir", "iterdir"}
 _WRITES_A_FILE = re.compile(r"save(z.*|txt|_file)?|dump|tofile|to_(csv|json)|copyfile|.*download.*")
 """A plain `write` may be to a log. If it is to the very file, the steps see that."""
 _NOT_READ = ("torch", "transformers", "peft")
@@ -81,9 +82,10 @@ def check_outside(model: Model, index: int, run: Callable[[], object]) -> Outsid
         is_a_read = is_a_load or bool(_READS_A_FILE.fullmatch(called))
         if _is_a_clock(call, function, namespace):
             refuse_clock(called, call)
-        elif is_a_read or _asks_for_a_file(call, function, namespace):
+        elif is_a_read or called in _LISTS_FILES or _asks_for_a_file(call, function, namespace):
             result = result_of(flow := Flow(code, [call]))
             is_a_cache = any(map(_WRITES_A_FILE.fullmatch, flow.steered_calls))
+            is_a_cache |= called in _LISTS_FILES and any(one.startswith("write") for one in flow.steered_calls)
             if result and is_checked and (is_a_read or not is_a_cache) and function in code.after_the_update:
                 raise Refused(
                     f"{name} cannot be made exact: `after_step` reads a file with `{called}`, and that can reach "
