@@ -8,13 +8,13 @@ import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import cache
-from pathlib import Path
 
 import psutil
 import torch
 import xxhash
 from torch import Tensor
 
+from unbroken.device import cgroups
 from unbroken.device.arithmetic import Arithmetic
 from unbroken.device.cpu import fused, kernels, least_squares, seeds
 from unbroken.device.host import digest_of_pieces, memory_hash, tensor_digest
@@ -96,17 +96,12 @@ class CpuDevice(Device):
         return int(numbers.split()[1]) / 1e9  # Nanoseconds spent waiting for a core.
 
     def available_memory(self) -> int:
-        """Bytes that this host, or its container, can still give without swapping."""
+        """Bytes that this host, and each of this process's cgroups, can still give without swapping."""
         try:
             available = int(psutil.virtual_memory().available)
         except OSError:  # The process can open no file. Only work that it can do without asks.
             return 0
-        with suppress(OSError, ValueError, KeyError):  # There is no cgroup, or its limit is "max".
-            group = Path("/sys/fs/cgroup")
-            limit, used = (int((group / name).read_text()) for name in ("memory.max", "memory.current"))
-            statistics = dict(line.split() for line in (group / "memory.stat").read_text().splitlines())
-            available = min(available, limit - used + int(statistics["inactive_file"]))
-        return available
+        return min([available, *cgroups.free_memory()])
 
     def release_memory(self, freed: int) -> None:
         # Workers normally keep what they free, since the next step needs it again. But layer state arrives in small
