@@ -262,7 +262,7 @@ The [known issues](../README.md#known-issues) list each open bug. This is what t
 - **Not run on this code:** the older reproducers, `make simulate` as a whole, the storms, the whole audit, real hosts, and the timing of local-12 and llama-12 with all fixes.
 - **Leads, from reading:** a layer's setting that equals the id of the job's process is left out of its hash, which can refuse a resume. Also, moved data was once refused, with 0.4.0 too, since its examples carried absolute paths.
   A host that died first in an outage of the store trusts its stale note of shown steps. Clock skew can make a resume after `stop` exit 143.
-  With sites, the whole model at times sat on one worker beside four spares. `_relies_on_one_rack` ignores the unnamed rack. `deploy/slurm.sh` restarts no task if `srun` itself exits 1. An unsaved table of 512 MiB costs 75 ms a step.
+  `deploy/slurm.sh` restarts no task if `srun` itself exits 1. An unsaved table of 512 MiB costs 75 ms a step.
 
 ### Speed, and older questions
 

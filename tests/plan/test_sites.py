@@ -38,6 +38,18 @@ def sites_of(layout: Layout, workers: list[WorkerSpec]) -> list[str]:
     return ["".join(map(site.__getitem__, dp_group)) for dp_group in layout.dp_groups]
 
 
+def test_a_lone_worker_does_not_win_because_the_other_site_s_replicas_would_share_a_rack() -> None:
+    """The third host of site B is its only one in another rack, and is too small to replicate anything."""
+    profile = gpt(4, 256, 4, 1, TIMES)
+    workers = pool("BBBCAA", racks="xxyzxy")
+    small = int(Costs(profile).worker_memory([(0, 3, 1)]))
+    workers = [worker._replace(memory=small) if worker.site == "A" else worker for worker in workers]
+    workers[2] = workers[2]._replace(memory=profile.footprint)
+    links = SiteLinks({frozenset(pair): SiteLink(1e3) for pair in ("AB", "AC", "BC")})
+    layout = Planner(profile, LayoutConfig(), sites=links).plan(workers).layout
+    assert min(map(len, layout.dp_groups)) > 1
+
+
 @pytest.mark.parametrize("sites", ["ABABABAB", "AABAABAAB", "ABCABCABC", "ABBB" * 50])
 def test_with_large_weights_each_stage_is_in_one_site(sites: str) -> None:
     planner, workers = Planner(LARGE_WEIGHTS, LayoutConfig(2)), pool(sites)

@@ -206,7 +206,11 @@ class Planner:
     def _fastest_safe(self, plans: Sequence[Plan], workers: Sequence[WorkerSpec]) -> Plan:
         """The first of the `plans` is for all the `workers`, and the others leave some out."""
         safe = [plans[0], *(plan for plan in plans[1:] if not self._loses_a_rack(plans[0], plan, workers))]
-        return min(safe, key=lambda plan: plan.seconds * (1 + SINGLE_REPLICA_PENALTY * (_replicas(plan) == 1)))
+        best = min(safe, key=_seconds_with_risk)
+        if _replicas(best) > 1:
+            return best
+        # A lone worker is in one rack too, so no plan with replicas is less safe.
+        return min([best, *(plan for plan in plans if _replicas(plan) > 1)], key=_seconds_with_risk)
 
     def _without_a_site(self, best: Plan, workers: Sequence[WorkerSpec]) -> list[list[WorkerSpec]]:
         """Teams that could be faster, since a site's link may cost more than its workers add. It is tried first."""
@@ -527,6 +531,10 @@ def _sites(candidate: CandidateLayout) -> set[str]:
 
 def _replicas(plan: Plan) -> int:
     return min(map(len, plan.layout.dp_groups))
+
+
+def _seconds_with_risk(plan: Plan) -> float:
+    return plan.seconds * (1 + SINGLE_REPLICA_PENALTY * (_replicas(plan) == 1))
 
 
 def _mib(size: float) -> str:
