@@ -16,6 +16,9 @@
 
 If every flow has a thin end, the traffic shows no sound partner, and the control is slow too. Six hosts then all test each other, once, to find partners. Without that survey, four thin hosts of six were still in place after 45 s.
 
+**Our first version relied on votes alone, which was wrong.** At 1 Mbit/s the host missed heartbeats, was left out, came back, and all waited for its state: two steps in 45 s. A large model's first slow step could take hours.
+So a report also names each transfer that has had a backlog for a quarter of a deadline. A verdict then ends a load that waits for that host, and begins the step again if that saves a deadline.
+
 A healthy run has suspects too, since delayed acknowledgements make a chatty connection look busy. Searches that find nothing become rarer, down to one in 60 deadlines, unless the steps slow down by a fifth.
 
 ## Options that we rejected, by reasoning
@@ -33,6 +36,6 @@ A healthy run has suspects too, since delayed acknowledgements make a chatty con
 - A verdict needs three hosts in one site. With two, nobody can tell which end is thin.
 - A proxy that throttles by not reading looks like a busy receiver, and is not found. Nor is a link above about 1.3 Gbit/s, since a test sends at most 32 MiB, or one that is less than four times as thin as the others.
 - If most hosts are thin, a survey of six hosts must contain two sound ones. Otherwise they are found by chance, which can take minutes.
-- The step in which the verdict falls is not restarted.
+- A link that loses most packets can look like a cut before it has been tested. Once, at 1 Mbit/s with a short queue, its healthy peer was evicted for ten seconds. A failed test now breaks such a tie, but only if it comes first.
 
 **Deleted:** nothing. This design adds about 600 lines.

@@ -41,6 +41,21 @@ def test_a_flow_that_the_network_holds_back_is_reported_with_its_rate(network: N
     assert sender._meter.held_flows(["b"], now=2) == {}
 
 
+def test_a_transfer_that_is_stuck_is_reported_without_a_vote(network: Network) -> None:
+    sender, receiver = Transport(network, "a", 4.0), Transport(network, "b", 60.0)
+    sender.introduce("b", receiver.address)
+    sender.send(0, "b", ("first",))
+    line_to(sender, "b").setsockopt(socket.SOL_SOCKET, _SO_MAX_PACING_RATE, _RATE)
+    sender.send(0, "b", ("state",), (torch.rand(16 << 20),))
+
+    def stuck_flows() -> dict[str, m.Flow]:
+        receiver.receive(time.monotonic())
+        sender.receive(time.monotonic())
+        return sender.stuck_flows
+
+    assert eventually(stuck_flows, "the report").keys() == {"b"}
+
+
 def test_the_wait_for_a_receiver_that_reads_nothing_does_not_count(network: Network) -> None:
     sender, frozen = Transport(network, "a", 60.0), RawPeer(network)
     sender.connect(0, {"b": frozen.address}, ["b"])

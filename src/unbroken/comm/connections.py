@@ -21,7 +21,7 @@ from functools import partial
 
 from unbroken.comm.links import IncomingLink, OutgoingLink, Record
 from unbroken.comm.messages import Flow, Path
-from unbroken.comm.paths import flow_of, path_of
+from unbroken.comm.paths import flow_of, has_unsent_bytes, path_of
 from unbroken.comm.shared_buffers import Sender
 from unbroken.comm.sockets import Network
 from unbroken.comm.strangers import Strangers
@@ -125,6 +125,10 @@ class PeerConnections:
     def flow(self, name: str) -> Flow | None:
         """Likewise."""
         return flow_of(line) if (line := self._remote_line(name)) else None
+
+    def backlogged(self) -> list[str]:
+        """The remote peers for which the kernel has bytes that it cannot send yet."""
+        return [name for name in self._peers if (line := self._remote_line(name)) and has_unsent_bytes(line)]
 
     def _remote_line(self, name: str) -> socket.socket | None:
         link = self._peers[name].link if self.is_remote(name) else None

@@ -922,6 +922,8 @@ class Report(_Message, frozen=True, omit_defaults=True):
     """The answer to `Backfill.wanted`, until the next command."""
     speed_test: SpeedTestResult | None = None
     """Its last."""
+    stuck_flows: dict[str, Flow] = {}
+    """By peer, a transfer that the network is holding up now. Over a thin link, the next vote may be hours away."""
 
 
 class Heartbeat(_Message, frozen=True, omit_defaults=True):

@@ -10,12 +10,19 @@ _TCP_INFO = struct.Struct("=7xB112xQ20xI8xQ")
 and tcpi_delivery_rate."""
 _TCP_TIMES = struct.Struct("=120xQ40xQQ")
 """Likewise: tcpi_bytes_acked, and in microseconds tcpi_busy_time and tcpi_rwnd_limited, which is part of that."""
+_TCP_UNSENT = struct.Struct("=144xI")
+"""Likewise: tcpi_notsent_bytes."""
 
 
 def path_of(line: socket.socket) -> Path:
     info = line.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
     flags, sent, round_trip, rate = _TCP_INFO.unpack(info.ljust(_TCP_INFO.size, b"\0"))
     return Path(sent, rate, round_trip / 1e6, was_full=not flags & 1)
+
+
+def has_unsent_bytes(line: socket.socket) -> bool:
+    info = line.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_UNSENT.size)
+    return any(_TCP_UNSENT.unpack(info.ljust(_TCP_UNSENT.size, b"\0")))
 
 
 def flow_of(line: socket.socket) -> Flow:

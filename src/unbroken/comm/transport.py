@@ -388,6 +388,10 @@ class Transport:
             self._meter.start(test, headers, self._now)
 
     @property
+    def stuck_flows(self) -> dict[str, Flow]:
+        return self._meter.stuck_flows
+
+    @property
     def speed_test(self) -> SpeedTestResult | None:
         return self._meter.result
 

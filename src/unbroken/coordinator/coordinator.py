@@ -263,12 +263,12 @@ class Coordinator:
         links, known = self.balancer.thin_links, set(self.balancer.thin_links.thin)
         has_news, thin = self.balancer.judge_links(), links.workers()
         self.catch_up.last_resorts = thin.keys()
-        if has_news:
-            for link, worker in {link: w for w, link in thin.items() if link.name not in known}.items():
-                self.out.emit(
-                    events.Warned(self.out.wall, _describe_thin_link(self.membership.live[worker].peer, link))
-                )
-        if isinstance(self.command, m.Work) and self.command.compute:
+        found = {worker: link for worker, link in thin.items() if link.name not in known} if has_news else {}
+        for link, worker in {link: worker for worker, link in found.items()}.items():
+            self.out.emit(events.Warned(self.out.wall, _describe_thin_link(self.membership.live[worker].peer, link)))
+        if self.round.phase is Phase.LOADING and not self.round.members.isdisjoint(found):
+            self.commit.quiesce()  # All are waiting for a transfer over that link.
+        elif not self.round.is_quiesce:
             for worker, test in links.start_tests().items():
                 self.out.send([worker], test)
 
@@ -307,9 +307,10 @@ class Coordinator:
 
         @cache
         def rank(worker: str) -> list[int]:
-            """Either end of a cut may be at fault. It is likelier one that has had other cuts, or gone silent."""
+            """Either end of a cut may be at fault. It is likelier one with a thin link, other cuts or a silence."""
             replicas = next((len(group) for group in groups if worker in group), len(placed))
-            return [*cuts()(worker), membership.was_lately_silent(worker), replicas]
+            is_thin = self.balancer.thin_links.has_failed_a_test(worker)
+            return [is_thin, *cuts()(worker), membership.was_lately_silent(worker), replicas]
 
         if cut_off := membership.cut_off(placed, rank, linked, groups):
             self.recovery.note_cuts(membership.cuts, self.command.seq.generation)

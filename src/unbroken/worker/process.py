@@ -300,7 +300,7 @@ class _NetworkThread:
         has_news = self._handle_local_events(ready) | self._handle_commands(now)
         health = unreachable, transport.reached(), self._hung_call(now), transport.lost_from
         self._collect_problems()
-        self._protocol.speed_test = transport.speed_test
+        self._protocol.speed_test, self._protocol.stuck_flows = transport.speed_test, transport.stuck_flows
         self._emergency.tend(self._protocol, now - coordinator.last_heard)
         self._watchdog.obstacle = self._emergency.obstacle
         if self._emergency.may_exit(self._protocol, now - coordinator.last_heard):

@@ -147,6 +147,7 @@ class WorkerProtocol:
         self.emergency: m.EmergencyProgress | None = None
         self.slow_call: m.SlowCall | None = None
         self.speed_test: m.SpeedTestResult | None = None
+        self.stuck_flows: dict[str, m.Flow] = {}
         self.finding: m.Finding | None = None
         """A failed spot check, of this worker or another. It is in every report, so every coordinator learns of it."""
         self._peer = peer
@@ -290,6 +291,7 @@ class WorkerProtocol:
             lacks=self._steps.highest_missing(self._saved),
             piece=self._piece,
             speed_test=self.speed_test,
+            stuck_flows=self.stuck_flows,
         )
 
     def held(self, state: m.StateHashes) -> HeldState | None:

@@ -107,9 +107,9 @@ class Balancer:
         self._searched_at: Sequence[float] = ()
         """The `_capacities` at the last search among all layouts."""
         self._restart_gain = 0.0
-        """Seconds that the proposal would take off a step, if it more than doubles the workers."""
+        """Seconds that the proposal would take off a step, if it more than doubles the workers or drops a thin link."""
         self._restarted = 0, 0
-        """The last step that was restarted for newcomers, and for how many workers."""
+        """The last step that was restarted, and for how many workers and thin links."""
         self._challenger: Challenger | None = None
         self._foreseeable_seconds = _WORKERS_LAST_SECONDS
         """How long the cause of the next plan should last. A challenger is credited in advance for that time."""
@@ -422,7 +422,8 @@ class Balancer:
         self.proposal = plan.layout if faster or safer or placed - members or has_learners else None
         if self.proposal and self.proposal.cuts != self.layout.cuts:
             self._searched_at = ()  # Until the proposal is in force, only a search would find it again.
-        self._restart_gain = seconds - plan.seconds if len(placed) > 2 * len(members) else 0.0
+        drops_thin_link = faster and any(map(self.thin_links.of, members - placed))
+        self._restart_gain = seconds - plan.seconds if len(placed) > 2 * len(members) or drops_thin_link else 0.0
         return plan.layout
 
     def _proven_layout(self, seconds: float, workers: Sequence[WorkerSpec]) -> Layout | None:
@@ -470,8 +471,8 @@ class Balancer:
         self._after_eviction |= not self._membership.is_large_run
 
     def should_restart_step(self, step: int, elapsed: float) -> bool:
-        """Whether so many have arrived that it is quicker to start the step again with them. Each time takes more."""
-        restart = step, len(self.planned_for)
+        """Whether it is quicker to start the step again in the proposal. Each time takes more workers or thin links."""
+        restart = step, len(self.planned_for) + len(self.thin_links.thin)
         if self._restart_gain - elapsed < self._config.deadline or restart <= self._restarted:
             return False
         self._restarted, self._restart_gain = restart, 0.0

@@ -23,6 +23,8 @@ _FEWEST_SUSPECTS, _SUSPECTS_SHARE = 4, 1 / 8
 """One round tests no more than the larger of this number and this share of the hosts."""
 _SLOWDOWN = 1.2
 """Once two steps in a row take this many times as long as before, suspects are tested without the usual wait."""
+_OVERDUE = 3
+"""Likewise once one step has lasted this many times as long."""
 _SURVEYED, _SLOWDOWN_FOR_A_SURVEY = 6, 1.5
 """If a control was slow, so many hosts are surveyed: once, and again when the steps have slowed down by the factor."""
 _RECENT_SECONDS = 1.0
@@ -86,10 +88,17 @@ class ThinLinks:
         self._may_survey, self._surveyed_at = True, -math.inf
         self._search_at, self._searched_at, self._wait = 0.0, -math.inf, _FIRST_WAIT
         self._stepped_at: deque[float] = deque(maxlen=3)
-        self._usual_step, self._computing_share = math.inf, 1.0
+        self._usual_step, self._busy_seconds, self._last_step_seconds = math.inf, 0.0, 0.0
+        self._hurried_at = -math.inf
 
     def of(self, worker: str) -> m.ThinLink | None:
         return self.thin.get(link_of(self._membership.live[worker].peer)) if self.thin else None
+
+    def has_failed_a_test(self, worker: str) -> bool:
+        """Whether its link is thin, or one more test would say so."""
+        report = self._membership.live.get(worker)
+        link = link_of(report.peer) if report else ""
+        return link in self.thin or (link in self._records and self._records[link].is_in_doubt)
 
     def workers(self) -> dict[str, m.ThinLink]:
         """The live ones that have a thin link."""
@@ -105,8 +114,8 @@ class ThinLinks:
         now, self._placed = self._membership.now, set(votes)
         self._held = {worker: held for worker, held in self._held.items() if now - held[0] < _RECENT_SECONDS}
         self._held |= {worker: (now, vote.held_flows) for worker, vote in votes.items() if vote.held_flows}
-        if self._stepped_at and now > self._stepped_at[-1]:
-            self._computing_share = max(vote.busy for vote in votes.values()) / (now - self._stepped_at[-1])
+        self._busy_seconds = max(vote.busy for vote in votes.values())
+        self._last_step_seconds = now - self._stepped_at[-1] if self._stepped_at else 0.0
         self._stepped_at.append(now)
         if len(self._stepped_at) == 3:
             first, second, _ = self._stepped_at
@@ -118,11 +127,12 @@ class ThinLinks:
                 self._search_at = min(self._search_at, self._searched_at + self._deadline)
 
     def start_tests(self) -> Mapping[str, m.SpeedTest]:
-        """Call this often while the workers compute. Returns the messages to send, by worker."""
+        """Call this often. Returns the messages to send, by worker."""
         if self._tests:
             return {}
         now, due, survey = self._membership.now, self._due(), self._survey
-        is_search = bool(self._held) and now >= self._search_at and survey is None
+        self._hurry_if_stuck()
+        is_search = now >= self._search_at and survey is None and bool(self._flows())
         if not (due or is_search or survey):
             return {}
         peers, traffic = self._one_worker_each(), self._traffic()
@@ -140,6 +150,20 @@ class ThinLinks:
             self._records[link].is_in_doubt = False
         self._tests = SpeedTests(self._seq, trials, now, survey) if trials or survey else None
         return self._tests.orders if self._tests else {}
+
+    def _hurry_if_stuck(self) -> None:
+        """Once for each step that is long overdue."""
+        now, last_step_at = self._membership.now, self._stepped_at[-1] if self._stepped_at else 0.0
+        if self._hurried_at <= last_step_at and now - last_step_at > _OVERDUE * self._usual_step:
+            self._hurried_at, self._wait, self._may_survey = now, _FIRST_WAIT, True
+            self._search_at = min(self._search_at, self._searched_at + self._deadline)
+
+    def _flows(self) -> dict[str, Mapping[str, m.Flow]]:
+        """By sender: those of the last step, unless it is long past, or else those that are stuck now."""
+        stuck = {worker: report.stuck_flows for worker, report in self._membership.live.items() if report.stuck_flows}
+        is_overdue = bool(self._stepped_at) and self._hurried_at > self._stepped_at[-1]
+        held = {} if is_overdue else {worker: flows for worker, (_, flows) in self._held.items()}
+        return {**stuck, **held}
 
     def judge(self) -> bool:
         """Call this often. Returns whether `thin` has changed."""
@@ -179,13 +203,20 @@ class ThinLinks:
         is_confirmed = record.is_in_doubt and is_thin != was_thin
         record.is_in_doubt = is_thin != was_thin and not is_confirmed
         if is_confirmed and is_thin:
-            self.thin[link] = m.ThinLink(link, rate, min(self._computing_share, 1.0))
+            self.thin[link] = m.ThinLink(link, rate, self._share_of_the_speed(shortfall))
             self._search_at, self._wait = now, _FIRST_WAIT  # There may be more of them.
         elif is_confirmed:
             del self.thin[link]
             record.wait = min(2 * record.wait, _LONGEST_RETEST)
         elif is_thin and was_thin and not 1 / _STILL_THINNER < rate / self.thin[link].rate < _STILL_THINNER:
             self.thin[link] = m.ThinLink(link, rate, self.thin[link].speed)
+
+    def _share_of_the_speed(self, shortfall: float) -> float:
+        """For `ThinLink.speed`. Before the first step, only the test can tell."""
+        if not self._stepped_at:
+            return 1 / shortfall
+        seconds = max(self._last_step_seconds, self._membership.now - self._stepped_at[-1])
+        return self._busy_seconds / seconds if seconds > self._busy_seconds else 1.0
 
     def _due(self) -> list[str]:
         """The links that are in doubt, and the thin ones whose turn it is."""
@@ -207,7 +238,7 @@ class ThinLinks:
     def _traffic(self) -> dict[str, _Traffic]:
         """By link. A flow between sites is left to site_links.py, and one of a thin link says nothing of its peer."""
         live, traffic = self._membership.live, defaultdict[str, _Traffic](_Traffic)
-        for worker, (_, flows) in self._held.items():
+        for worker, flows in self._flows().items():
             for peer, flow in flows.items():
                 if worker not in live or peer not in live or live[worker].peer.site != live[peer].peer.site:
                     continue
@@ -221,8 +252,9 @@ class ThinLinks:
     def _suspects(self, traffic: Mapping[str, _Traffic], peers: Mapping[str, m.Peer]) -> list[str]:
         """The links whose flows stand out, or else one of the worst. After a survey, all that it has not cleared."""
         live = self._membership.live
-        in_use = {link_of(live[worker].peer) for worker in self._placed if worker in live} - self.thin.keys()
-        seconds = {link: traffic[link].seconds if link in traffic else 0.0 for link in sorted(in_use & peers.keys())}
+        in_use = {link_of(live[worker].peer) for worker in self._placed if worker in live} if self._placed else peers
+        judged = sorted(({*in_use, *traffic} & peers.keys()) - self.thin.keys())
+        seconds = {link: traffic[link].seconds if link in traffic else 0.0 for link in judged}
         follows_survey = self._membership.now - self._surveyed_at < self._deadline
         held = [link for link in seconds if seconds[link] and not (follows_survey and peers[link].id in self._fast)]
         most = max(_FEWEST_SUSPECTS, int(_SUSPECTS_SHARE * len(seconds)))
