@@ -27,7 +27,8 @@ With 4,000 shards, eight workers and no delay, the coordinator took 75% of a cor
 | A report has only the shards that the coordinator has not confirmed. A successor gets all. | 30 to 36 s a checkpoint became 3 to 5 s, at 4,000 shards with no delay. | One run each on four busy cores, together with the next three rows. |
 | The coordinator expects a writer to free the shard that it has uploaded. | The 10% above. | The profile. |
 | `Store.delete` takes many paths. Six calls of 120 follow each fence. S3's client makes the requests without the GIL, and a directory is synced once for a call. | 101 s of deletes become 9 s, and 72,000 requests 36,400. | Counted. |
-| A clean-up reads a manifest only once, and parses only the names that it does not know. | Three or four manifests of about 10 MB for each clean-up, which runs every 2 s after a fault. | Counted. |
+| A clean-up parses only the names that it does not know. | Several regular expressions for each of 144,000 files. | Counted. |
+| A clean-up reads a manifest only once. **Undone:** see below. | Three or four manifests of about 10 MB for each clean-up, which runs every 2 s after a fault. | Counted. |
 | Witnesses are counted only for the shards that may lack some. | 18% of the coordinator's time at 36,000 shards. | A profile after the other changes. |
 | A listing comes page by page, and reports progress. | One that takes over 40 s is no longer given up. | Not measured. |
 
@@ -49,6 +50,9 @@ Seconds from one checkpoint to the next, back to back, with a pruning and 20 ms 
 
 **The aim is only just met, in the one undisturbed run,** at 2.5 times the limit. The runs of 2,400 shards passed `verify` against a reference, but for the first old one, which our time limit ended.
 That limit, of 255 s, also ended all runs of 36,000 shards before their `verify`. So their bits are unchecked.
+
+**The timed commit also remembered the manifests, and today's code does not.** With that change, in `212bd40b`, two of three runs of `test_while_both_sides_of_a_partition_train` in `tests/simulation/test_room.py` never saved again.
+The change only moved their timing into [an older bug](bugs/room-for-four-is-not-always-enough.md), for which we had no safe fix. So we undid it, and did not time the result. It probably takes a few seconds more, and **misses the aim**.
 
 ## What stands in the way
 

@@ -12,4 +12,4 @@ Severity: crash or hang. Status: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/checkpoint/test_many_shards.py::test_only_the_writer_says_that_a_worker_takes_part_in_an_attempt`, and both seeds in `tests/simulation/test_simulation.py`.
+**Test.** `tests/checkpoint/test_many_shards.py::test_only_the_writer_says_that_a_worker_takes_part_in_an_attempt`. The seeds showed it only with a clean-up that [was later undone](../many-shards.md#results).

@@ -1,6 +1,5 @@
 """What a checkpoint costs in requests and in messages, as its shards become many."""
 
-from collections import Counter
 from pathlib import Path
 
 import pytest
@@ -9,6 +8,7 @@ from obstore.store import S3Store as Client
 
 from tests.checkpoint.test_timelines import save, seq
 from tests.simulation.store import Files
+from tests.support.open_bugs import open_bug
 from tests.support.servers import S3Server
 from unbroken.checkpoint import attempts
 from unbroken.checkpoint.ledger import Ledger
@@ -53,13 +53,13 @@ def test_the_fence_ends_a_long_clean_up_once_a_backup_is_put_back() -> None:
     assert 0 < len(deleted) < 1000
 
 
-def test_clean_ups_read_each_manifest_once() -> None:
-    files, reads = _with_a_dead_attempt(1), Counter[str]()
-    files.get = lambda path, limit=None: (reads.update([path]), files.data.get(path))[1]
-    ledger = Ledger(files)
-    for _ in range(3):
-        attempts.clean_up(ledger, seq(0, 21))
-    assert reads[manifest_path(10)] == reads[manifest_path(20)] == 1
+@open_bug("room-for-four-is-not-always-enough")
+def test_an_aborted_attempt_leaves_no_manifest() -> None:
+    save(files := Files(), 0, 10, 20)
+    files.data |= {f"{shard_prefix(30, seq(0, 30))}w-0.safetensors": b"", manifest_path(30): b"{}"}
+    attempts.clean_up(Ledger(files), seq(0, 31))
+    if left := files.list("saves/step-000000030"):
+        pytest.fail(f"{left} stays.")
 
 
 def _borrowed(store: Store) -> Store:

@@ -302,11 +302,10 @@ def _delete_unneeded(ledger: Ledger, state: LedgerState, files: list[str], syste
     needed, untouched = set[str](), set(settled)
     for save in saves:
         try:
-            needed.update(_shard_paths(ledger, save), [save.manifest, manifest_path(save.step)])
+            shards = catalog.manifest_of(ledger.store, save).shards
+            needed.update([save.manifest, manifest_path(save.step)], (shard.path for shard in shards))
         except Damaged:
             untouched.add(save.step)
-    for save in set(ledger.files).difference(saves):
-        ledger.files.pop(save, None)
     others = (path for path in files if path not in needed and step_of(path) not in untouched)
     unneeded = [path for path in others if _can_never_count(state, path)]
     if system is None:
@@ -319,14 +318,6 @@ def _delete_unneeded(ledger: Ledger, state: LedgerState, files: list[str], syste
         calls = [paths[call::_CALLS_PER_FENCE] for call in range(min(_CALLS_PER_FENCE, len(paths)))]
         ledger.read()  # The fence. These deletes are safe at any later time, so it only ends useless work.
         side_by_side(system, lambda some: ledger.store.delete(*some), calls)
-
-
-def _shard_paths(ledger: Ledger, save: c.Save) -> frozenset[str]:
-    if (paths := ledger.files.get(save)) is None:
-        paths = frozenset(shard.path for shard in catalog.manifest_of(ledger.store, save).shards)
-    if save.checksum:  # An older format's entry names no particular manifest.
-        ledger.files[save] = paths
-    return paths
 
 
 def _can_never_count(state: LedgerState, path: str) -> bool:

@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from typing import Self
 
 from unbroken.checkpoint.ledger import entries, older_hosts
-from unbroken.checkpoint.ledger.changes import Change, Launch, Save
+from unbroken.checkpoint.ledger.changes import Change, Launch
 from unbroken.checkpoint.ledger.entries import BASE_EVERY, LARGEST, Entry, entry_path
 from unbroken.checkpoint.ledger.state import Head, LedgerState
 from unbroken.checkpoint.store import NoRoom, Store, StoreError
@@ -27,7 +27,6 @@ class _Seen:
     """The number of an entry that is known to be durable."""
     is_lost: bool = False
     deleted: set[str] = field(default_factory=set)
-    files: dict[Save, frozenset[str]] = field(default_factory=dict)
 
 
 class Ledger:
@@ -60,11 +59,6 @@ class Ledger:
     def deleted(self) -> set[str]:
         """The manifests of checkpoints whose files this process has deleted, to make room for their `Prune`."""
         return self._seen.deleted
-
-    @property
-    def files(self) -> dict[Save, frozenset[str]]:
-        """The shards of the checkpoints whose manifests a clean-up has read. A checkpoint's manifest never changes."""
-        return self._seen.files
 
     def may_save(self, state: LedgerState) -> bool:
         """False once `unbroken stop` has closed this writer's launch. It may still write its last records."""
