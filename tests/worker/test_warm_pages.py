@@ -24,7 +24,7 @@ def _profile(activations: int, state: int) -> Any:
 
 @pytest.mark.parametrize(
     ("activations", "state", "memory", "expected"),
-    [(100, 10, 4000, 300), (1000, 100, 1700, 500), (100, 1000, 4000, 0), (10, 10, 4000, 0)],
+    [(100, 10, 4000, 400), (1000, 100, 1700, 500), (100, 1000, 4000, 0), (10, 10, 4000, 0)],
     ids=["all that a stage may need", "half of the room", "a large state", "a small job"],
 )
 def test_the_pages_fit_beside_any_layers(activations: int, state: int, memory: int, expected: int) -> None:

@@ -19,8 +19,8 @@ _BLOCK = 16 << 20
 """Bytes. A task may have to wait until so many have been touched."""
 _AHEAD = 128 << 20
 """Bytes by which a worker may grow between two calls of `keep_ahead`. Fewer are not worth holding."""
-_MODELS = 3
-"""A stage's micro-batches in flight have at most about so many times the activations of one in the whole model."""
+_MODELS = 4
+"""The micro-batches in flight on one worker take up to about so many times what one takes in the whole model."""
 _COPIES_OF_THE_STATE = 4
 """A bound on the state, the sums and the copies that a worker may have before its first pass."""
 
