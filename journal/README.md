@@ -155,6 +155,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [a-shorter-start.md](a-shorter-start.md) | Why returning hosts repeated the checks, what now overlaps, and why step 1 was computed twice. |
 | [spare-sums.md](spare-sums.md) | Step 1 also sums at the likely scales, and so is computed once. |
 | [starting-side-by-side.md](starting-side-by-side.md) | The survey runs in lanes, slow hosts take over a verdict, and the fastest go first. |
+| [the-start-on-real-hosts.md](the-start-on-real-hosts.md) | Step 1 waited for the hypervisor's pages, and a crowd for the store. What each change gained on 100 hosts. |
 | [like-for-like.md](like-for-like.md) | Our published figures were unfair: the baselines lacked our GEMM, and torchft had lost some of its replica groups. |
 | [a-fair-storm.md](a-fair-storm.md) | Two of our settings left torchft's workers idle in a storm. Also a last look at our step, and at first layouts. |
 | [zeros-in-gradients.md](zeros-in-gradients.md) | The GEMM skips the gradients of padded tokens, with the same bits. |

@@ -315,6 +315,14 @@ The first of those runs went on through the same ten faults, in 594 s. **It kept
 - A returning host worked 3.5 to 16 s after it was ready, which is two steps at most. With half the batch, it took three at most.
 - The rest of the 30 s is spread over many steps. One host took 1.7 s for one layer's forward pass, one healthy worker was suspected and taken straight back, and the planner left one out for three steps.
 
+## The fifth table
+
+The questions for 1,000 hosts, or else the most that can be had. [A hundred hosts](the-start-on-real-hosts.md) have too few relays, and too light a load on the coordinator and the store, to answer them.
+
+1. How long does the start take now, and where do it and a calm step go?
+2. Do [the stand-ins](stand-ins.md) hold where a first packet can take seconds: when the coordinator and all relays are lost, in a split whose halves both reach etcd, when half of the hosts go with the coordinator, and after short outages of the network?
+3. Is a step with half the batch slower than at `d14d9341` on the same hosts?
+
 ## On one machine
 
 One traced run each, of `bd7948d4` and `de4b272b`, on 12 cores. The traced rows are means over seven and eight steps. local-12's were late ones, when the rest of the machine was idle. llama-12 had a second layout, and other tenants disturbed it.
