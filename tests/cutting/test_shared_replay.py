@@ -67,6 +67,14 @@ def _keeps(block: Block, x: Tensor, cache: Any) -> Tensor:
     return x + earlier
 
 
+def _keeps_by_layer(block: Block, x: Tensor, cache: Any) -> Tensor:
+    """Some blocks add an object to the cache, and others only a tensor."""
+    if block.number == 0 or (is_late() and block.number == 2):
+        cache.parts = [SimpleNamespace() for _ in range(DEPTH)]
+    cache.parts[block.number].keys = x.sin()
+    return x + sum(getattr(part, "keys", 0) for part in cache.parts[1:])
+
+
 def _appends(block: Block, x: Tensor, outputs: list[Tensor]) -> Tensor:
     outputs.append(x.cos())
     return sum(outputs)
@@ -86,6 +94,7 @@ def _fails(block: Block, x: Tensor, _: Any) -> Tensor:
 ACTS = {
     "adds": lambda block, x, given: x + given,
     "keeps": _keeps,
+    "keeps by layer": _keeps_by_layer,
     "appends": _appends,
     "leaves": _leaves,
     "fails": _fails,
@@ -93,6 +102,7 @@ ACTS = {
     "reads a global": lambda block, x, _: x + NOTES.earlier,
     "reads a tag": lambda block, x, _: x * getattr(x, "tag", 1),
     "looks up": lambda block, x, _: x * FACTORS.get(block, 1),
+    "lends": lambda block, x, given: setattr(given, "lent", block.table) or x,
     "takes": lambda block, x, _: x if block.inbox.empty() else x * block.inbox.get(),
 }
 
@@ -177,6 +187,7 @@ SHARING = {
     "buffer": lambda model, block, x, kept: block(x, "adds", model.offset),
     "weight": lambda model, block, x, kept: block(x * block.linear.bias),
     "cache": lambda model, block, x, kept: block(x, "keeps", kept.cache),
+    "cache by layer": lambda model, block, x, kept: block(x, "keeps by layer", kept.cache),
     "list": lambda model, block, x, kept: block(x, "appends", kept.outputs),
     "checkpoint": lambda model, block, x, kept: checkpoint(block, x, use_reentrant=False),
     "no gradient": partial(_within, torch.no_grad),
@@ -186,6 +197,7 @@ SHARING = {
 WAYS = SHARING | {
     "skips a block": lambda model, block, x, kept: x if is_late() and block.number == 1 else block(x),
     "comparison": lambda model, block, x, kept: block(x * (torch.zeros(()) < kept.first)),
+    "lent object": lambda model, block, x, kept: block(x, "lends", kept.cache),
     "setting": _sets,
     "setting for a while": _sets_for_a_while,
     "table": _fills,

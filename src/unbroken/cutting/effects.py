@@ -1,6 +1,6 @@
 """Writes the changes that a call has made as operations for the log. changes.py makes them again in later layers."""
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
 from typing import Any
 
@@ -21,12 +21,13 @@ from unbroken.cutting.values import PLAIN, Values, is_flat, names_for, whole_of
 
 GIVEN = "given"
 """Part of the name of each value that a call leaves in its arguments."""
+Walk = Callable[[Mapping[Path, Any], Finder], Reach]
 
 
 class Effects:
     """One call's changes, for its entry in the log. Make it before the call."""
 
-    def __init__(self, state: State, args: Sequence[Any], kwargs: Mapping[str, Any]) -> None:
+    def __init__(self, state: State, args: Sequence[Any], kwargs: Mapping[str, Any], walk: Walk = Reach) -> None:
         self._state, self.in_model = state, state.reach.finder()
         args, kwargs, context = state.given_to(args, kwargs)
         objects: dict[Path, Any] = {
@@ -34,10 +35,10 @@ class Effects:
             **{(ARGUMENTS, "#1", f"[{name}]"): one for name, one in kwargs.items() if not is_flat(one)},
             **{(ARGUMENTS, "#2", f"[{name}]"): one for name, one in context.items() if type(one) not in PLAIN},
         }
-        self.given = Reach(objects, without=self.in_model) if objects else None
+        self._given = walk(objects, self.in_model) if objects else None
         """Of the arguments that can hold more than the call's operands."""
-        self._in_arguments: Finder = self.given.finder() if self.given else lambda _: None
-        opaque = [*state.reach.opaque(), *(self.given.opaque() if self.given else ())]
+        self._in_arguments: Finder = self._given.finder() if self._given else lambda _: None
+        opaque = [*state.reach.opaque(), *(self._given.opaque() if self._given else ())]
         self._opaque = OpaqueObjects(state, opaque, self.in_model) if opaque else None
         self.operations: list[Any] = []
 
@@ -46,13 +47,16 @@ class Effects:
         node = self._in_arguments(thing) or (self.in_model(thing) if is_last_resort else None)
         return node.path if node and not isinstance(thing, tuple) else None
 
-    def carry_arguments(self, key: str, name: str, values: Values, operands: Sequence[Tensor]) -> None:
+    def carry_arguments(self, key: str, name: str, values: Values, operands: Sequence[Tensor]) -> list[Change]:
+        """Returns the changes."""
         if self._opaque:
             self._opaque.refuse_what_was_left(name)
         names = names_for(f"{key}/{GIVEN}")
-        for change in self.given.changes() if self.given else ():
+        changes = self._given.first_changes() if self._given else []
+        for change in changes:
             if not any(change.node.thing is one for one in operands):
                 self.carry(change, name, names, values, operands)
+        return changes
 
     def carry(self, change: Change, unit: str, names: Iterator[str], values: Values, operands: Any) -> None:
         thing, describe = change.node.thing, partial(values.describe, names=names, operands=operands)

@@ -326,6 +326,11 @@ class Reach:
         with without_function_modes():
             return self._first.is_unchanged(everywhere) and self._later.is_unchanged(everywhere)
 
+    def first_changes(self) -> list[Change]:
+        """In the place of `changes`, if what the objects gain need not be watched."""
+        with without_function_modes():
+            return self._first.changes()
+
     def changes(self) -> list[Change]:
         """Since the last call."""
         with without_function_modes():

@@ -19,8 +19,8 @@ from torch import Tensor, nn
 
 from unbroken.cutting.calls import Anatomy, Call, values_read_by
 from unbroken.cutting.effects import Effects
-from unbroken.cutting.objects import name_of, own_attributes, set_attribute
-from unbroken.cutting.reach import Node
+from unbroken.cutting.given_objects import GivenObjects
+from unbroken.cutting.objects import name_of
 from unbroken.cutting.replay import Make, Passed, Replay
 from unbroken.cutting.shell import Reached, errors_of_the_pass, has_remembered, remembered
 from unbroken.cutting.snapshot import Snapshot
@@ -28,7 +28,6 @@ from unbroken.cutting.state import State, undo
 from unbroken.cutting.twins import MISUSE, Differ, Twins
 from unbroken.cutting.values import Absent, is_flat, tensors_in
 from unbroken.numerics.chunk import Chunk
-from unbroken.numerics.update.contents import items_of, set_items
 from unbroken.torch_private import TensorWithoutValues, depth_of_modes, version_of, without_function_modes
 
 _LONGEST_PAUSE = 1024
@@ -83,8 +82,7 @@ class SharedReplay(Replay):
         self._twins_of_the_call: Twins | None = None
         self._earlier: dict[int, tuple[Tensor, int]] = {}
         """By `id`: each value of an earlier layer's, which `forward` may still hold, and its version."""
-        self._replaced: list[tuple[Any, Tensor, Tensor]] = []
-        """An object among the arguments, an earlier layer's value that it held, and what stands for that now."""
+        self._given = GivenObjects(self.values)
 
     def _finish(self, args: Sequence[Any], kwargs: Mapping[str, Any]) -> Any:
         """Returns the output of the last layer that it has run, if that is a guest."""
@@ -118,8 +116,7 @@ class SharedReplay(Replay):
                 tensor.__class__ = Tensor
             changes, lasting = self._state.changes(), self._outline.lasting
             undo(one for one in changes if not (one.is_global and name_of(one.place) in lasting))
-            for holder, value, substitute in reversed(self._replaced):
-                _replace(holder, substitute, value)
+            self._given.restore()
             self._has_undone = True
             self._has_given_up |= bool(changes)
             if changes:
@@ -241,7 +238,8 @@ class SharedReplay(Replay):
         args, kwargs = swap(tuple(call.args)), {name: swap(value) for name, value in call.kwargs.items()}
         if call.is_checkpointed and not is_flat((*args, *kwargs.values())):
             raise Differ  # Its backward pass would read the object again, after later guests have changed it.
-        effects = self._effects_of(args, kwargs) if twins else None
+        walk = partial(self._given.for_a_call, partial(self._own_tensor, guest))
+        effects = Effects(self._state, args, kwargs, walk) if twins else None
         operands = tensors_in((args, kwargs)) if twins else list(map(swap, call.operands))
         function = twins.module if twins else call.function
         own = Call(call.name, function, args, kwargs, operands, call.is_unit, call.is_checkpointed)
@@ -258,8 +256,11 @@ class SharedReplay(Replay):
             raise Differ
         self.values.references = effects.references if effects else lambda *_: None
         entry += own.outcome(result, key, self.values)
-        if effects:
-            effects.carry_arguments(key, call.name, self.values, operands)
+        if effects and twins:
+            changes = effects.carry_arguments(key, call.name, self.values, operands)
+            if any(change.is_in_place or twins.is_within(change.added()) for change in changes):
+                raise Differ
+            self._given.note(changes)
         self._add_to_log([*entry, effects.operations if effects else []])
         return _with_originals(result, originals)
 
@@ -299,38 +300,6 @@ class SharedReplay(Replay):
             values.add(name, stand_in := Absent(tensor.shape, tensor.dtype, tensor.device))
             stand_in.error = self._misuse
         return values.by_name[name]
-
-    def _effects_of(self, args: Sequence[Any], kwargs: Mapping[str, Any]) -> Effects:
-        """The objects among the arguments get the guest's own tensors too, in place, since the call may change them."""
-        assert self._guest
-        effects = Effects(self._state, args, kwargs)
-        if effects.given is None:
-            return effects
-        if not effects.given.is_whole:
-            raise Differ
-        nodes, has_replaced = effects.given.nodes(), False
-        for node in nodes.values():
-            if issubclass(type(node.thing), Tensor):
-                has_replaced |= self._replace_in_its_holder(self._guest, node)
-        return Effects(self._state, args, kwargs) if has_replaced else effects
-
-    def _replace_in_its_holder(self, guest: Guest, node: Node) -> bool:
-        if (own := self._own_tensor(guest, node.thing)) is node.thing:
-            return False
-        if node.referrers or node.parent is None or not _replace(node.parent.thing, node.thing, own):
-            raise Differ
-        self._replaced.append((node.parent.thing, node.thing, own))
-        return True
-
-
-def _replace(holder: Any, old: Tensor, new: Tensor) -> bool:
-    names = [name for name, value in own_attributes(holder).items() if value is old]
-    for name in names:
-        set_attribute(holder, name, new)
-    items = items_of(holder)
-    if is_an_item := any(item is old for item in items):
-        set_items(holder, [new if item is old else item for item in items])
-    return is_an_item or bool(names)
 
 
 def _is_plain_result(result: Any, is_of_a_unit: bool) -> bool:

@@ -5,7 +5,7 @@ has left in itself. An object that cannot be seen into counts as a difference.
 """
 
 from collections import OrderedDict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from functools import partial
 from types import FunctionType, MethodType
 from typing import Any
@@ -19,6 +19,7 @@ from unbroken.cutting.objects import is_inert
 from unbroken.cutting.reach import Reach
 from unbroken.cutting.snapshot import Snapshot
 from unbroken.cutting.state import undo
+from unbroken.numerics.state import SCALARS
 from unbroken.numerics.update.contents import attributes_of, container_of, is_same, is_transparent, items_of
 from unbroken.torch_private import CALL_OVERRIDE, version_of, without_function_modes
 
@@ -57,7 +58,7 @@ class Twins:
         self._snapshot = Snapshot((*self._holders[1], *self._holders[0]))
         if not self.are_unchanged():
             raise Differ
-        self._for_undoing = Reach({(): self.module})
+        self._of_the_other = Reach({(): self.module})
 
     def _parts(self, one: Any, two: Any) -> Iterator[tuple[Any, Any]]:
         """The pairs that must be alike if these are to be."""
@@ -99,9 +100,14 @@ class Twins:
         stop = len(self._holders[1]) if only_the_other else None
         return not self._snapshot.differing(stop) and self._versions == list(map(version_of, self._tensors))
 
+    def is_within(self, values: Iterable[Any]) -> bool:
+        """Whether they may lead to an object of the other copy, which only its own replay could describe."""
+        objects = [one for one in values if type(one) not in (Tensor, torch.dtype, torch.device, *SCALARS)]
+        return bool(objects) and not Reach({("",): objects}, without=self._of_the_other.finder()).is_whole
+
     def undo(self) -> None:
         """What a call has changed in the other copy."""
-        undo(self._for_undoing.changes())
+        undo(self._of_the_other.changes())
 
 
 def _parts_of(thing: Any) -> list[Any]:
