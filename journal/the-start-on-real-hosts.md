@@ -31,7 +31,7 @@ Seconds after the command at which half, 90% and the last host had finished each
 
 - **The forward passes wait for the hypervisor.** In step 1 they took 4.0 s, and later 2.3 to 2.5. A worker grows by 1.1 to 1.2 GB in that step. On five hosts, touching 400 MB took 0.74 to 1.02 s, and 0.03 s when repeated at once.
   Three seconds later it was slow again, since the kernel reports free pages to the hypervisor, which takes them away. So the preflight's memory is of no use to the worker.
-- **A host makes about 140 requests to the store, and 15 to etcd.** Some 95 come after its preflight, when all others make theirs. It read the ledger twelve times and `run.json` twenty. The store's two cores were full from 5 to 12.5 s, so 0.7 s of talk took 4 s.
+- **A host makes about 115 requests to the store, and 17 to etcd.** Some 80 come after its preflight, when all others make theirs. It read the ledger eleven times and `run.json` eighteen. The store's two cores were full from 5 to 12.5 s, so 0.7 s of talk took 4 s.
 
 ## What each change gains
 
@@ -42,9 +42,9 @@ Seconds from the command to step 1, on 100 hosts. The versions took turns. In br
 | before, at `22794f24` | 28.1, 29.5 (13.5, 13.9) | |
 | **A waiting worker touches the memory for its first step** (`worker/warm_pages.py`) | 27.5, 27.2 (11.8, 11.6) | Yes: it gains **2.0 s** of step 1, whose forward passes fell from 3.9 and 4.3 s to 2.8 and 2.9. |
 | With that, a host leaves the count of starting hosts at once, and not up to a second later | 25.6, 27.4 (11.7, 11.4) | No. The layout came 1.9 s after the last arrival, as before. The first run only left two hosts out. |
-| With both, the first layout waits for nine tenths of a crowd, and not for 98% | 26.9, 25.6, 26.5 (12.5, 11.8, 12.7) | No. The layout came 1.5 s earlier, but step 3 ended after 45.3 and 46.7 s, against 46.6. Both are in `3d482a30`. |
+| With both, the first layout waits for nine tenths of a crowd, and not for 98% | 26.9, 25.6, 26.5 (12.5, 11.8, 12.7) | No. The layout came 1.3 s earlier, but step 3 ended after 45.3 and 46.7 s, against 46.6. Both are in `3d482a30`. |
 | Touching four times a micro-batch's activations, and not three | 24.1, 23.8, 24.8 (10.5, 10.9, 10.8) | Yes, since that is what the workers use. We did not measure it by itself. |
-| **With that, a fifth fewer requests** | 23.1, 23.4, 23.4, 24.7 (10.2, 10.6, 10.7, 11.7) | Yes: it gains **0.6 s** in the mean, which is no more than the runs differ. The layout came after 12.7 to 13.0 s, against 12.9 to 14.0. |
+| **With that, a seventh fewer requests** | 23.1, 23.4, 23.4, 24.7 (10.2, 10.6, 10.7, 11.7) | Yes: it gains **0.6 s** in the mean, which is no more than the runs differ. The layout came after 12.7 to 13.0 s, against 12.9 to 14.0. |
 
 The requests that went are the looks for a verdict once the preflight has one, a second reading in the check of the data, and a crowd's first look at the ledger, which now comes a deadline later. No check was dropped.
 
