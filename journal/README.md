@@ -100,6 +100,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [distributed-checkpoints.md](distributed-checkpoints.md) | A run begins from a torch.distributed.checkpoint, and exports one, a layer at a time. |
 | [one-table.md](one-table.md) | Imports, exports and forks match every entry of the model's `state_dict`, both ways. |
 | [another-future.md](another-future.md) | A resume may replace the schedule, a mixture's weights and the evaluation, if no trained step changes. |
+| [late-schedules.md](late-schedules.md) | A new schedule or an import steps its schedulers once for all layers, or not at all. |
 | [edited-resumes.md](edited-resumes.md) | Refusing a resume whose data or code has changed where the preflight does not look. |
 | [store-trouble.md](store-trouble.md) | Two bugs: checkpoints stopped when two hosts lost the store, and a full store was reported late. |
 
