@@ -23,6 +23,7 @@ A new coordinator fetches from one worker before it goes on, and gives the old s
 |---|---|
 | The tester's case on real hosts | The next step came after 1.0 s. Before, none came within a minute. |
 | A failover with 100,000 steps, in one process | 391 pieces and 0.8 s of the coordinator's time in all. The longest piece took 0.28 s, and a turn of recording 5 ms. |
+| The whole simulation of two hosts: 100,000 steps without the store, then the coordinator's host dies, another joins and the store returns | The run finished with the reference's bits and a whole history. The largest report had 57 KB and the largest command 49 KB, against 56 and 48 KB after 1,000 steps. Twenty more steps had ended 7.6 s after the death, against 2.7 s, for the 391 round trips. The longest call of the coordinator took 0.56 s, in a calm step, presumably while Python collected the whole simulation's garbage. On real hosts it has not run, since it would have taken over an hour. |
 | A worker's cost for each step, with 100,000 behind it | 1 µs |
 | 400 seeds of the simulation, with 1 step for 32 and 2 for 256 | No violation |
 

@@ -48,3 +48,10 @@ With the real election and four hosts that stall for 2 s, five minutes then had 
 ## A wrong guess
 
 We first took a stall's length from the gap before the report that ended the suspicion. But the first reports after a freeze say that the worker has missed its replies, and do not end it. So each stall seemed 0.44 s long, and the same hiccup raised three alarms.
+
+## A stall that was the test's own
+
+An independent tester's script cuts nine hosts off for 3.5 s, again and again, through a proxy. Twice in about 100 outages no step came for 60 s. We ran 135 more and kept the evidence of two such stalls.
+In both the proxy had left 132 and 427 sockets unread, and the hosts said that etcd, which was behind it too, did not answer. The proxy searches /proc for the owner of each new connection, which blocks its only loop for about 45 ms. Hosts that get no answer connect again, so it never catches up.
+In every wait of over 4 s that we timed, that search took 72 to 93% of the time. With the search slowed by 50 ms, 15 s had 2 steps. Switched off, it left 21 steps in the next 15 s, the first after 0.9 s.
+So we changed nothing. We did not see a full stall of 60 s end that way, since none came after we had added the switch.

@@ -7,7 +7,7 @@ Severity: broken promise. Status: open.
 **Found by.** `make storm`, with seeds 10 and 2001, in two of four runs at 0f61f3ce. The 17 runs on earlier code of this release showed no such pair, so a late change may have made it likelier.
 
 **Cause.** Inferred from the keys: the woken coordinator read a report that had been waiting, and began another incarnation. [Readers drop such a repeat](incarnations-start-again.md) only if the first event came from a later term, and a watcher's has none.
-`bbf2f81a` has the same rule. Sixteen scripted simulations did not repeat it, there or here.
+`bbf2f81a` has the same rule. Sixteen scripted simulations did not repeat it, there or here. Nor did 120 more with the real election, in which etcd was away during the freeze.
 
 **Fix.** None was tried. A coordinator could begin no incarnation after a pause until etcd has confirmed it.
 
