@@ -1,5 +1,24 @@
 # The last long runs
 
+## The simulation's seeds, after release 0.4
+
+**`make simulate` does not pass, and has not run whole.** 4,239 of its 143,200 seeds ran, on four busy cores: about the first 180 of each of its 22 ranges, the pools with sites included, and 22 that had failed before. None had 100 workers or more.
+Six failed, none with a wrong bit or a lost checkpoint. The 22 ran on the last four commits, and most others on only one.
+
+| code | seeds | failed |
+|---|---|---|
+| 4148adbd | 987 | 10108, 26924 |
+| 22220700 | 712 | those, 30000004306 and 47000001429 |
+| 3b4dbc54 | 636 | 26924, 30000004306, 47000001429 |
+| 5768e850 | 1,799 | 26924, 30000004306, 6500000108, 20000000111 |
+| e0ea7696 | 902 | 26924, 30000004306 |
+
+| outcome | seeds |
+|---|---|
+| Fixed in the system | 10108 ([a needless spare](bugs/useful-newcomer-stays-a-spare.md)). 20000000111, which fails at 4148adbd too: after an update had raised in a checkpoint's step, the attempt waited for that worker for ever (f4c21318). |
+| Passes since 5768e850, and was not traced | 47000001429 |
+| Still fail | 26924 and 30000004306 ([a successor cannot rule out its own cut](bugs/late-or-false-evictions.md)). 6500000108, which passes at 3b4dbc54: in a stop of all hosts, one moves to a relay that has just exited, and its healthy worker is evicted. |
+
 ## The simulation's seeds, before release 0.4
 
 **`make simulate` does not pass, and has not run whole.** Of its 143,200 seeds 45,855 ran: 43,111 of the 43,200 targeted ones, and 2,744 of the default ones. The 89 other targeted ones have 100 workers or more, and no such seed ran.
