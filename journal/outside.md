@@ -36,7 +36,7 @@ The first rules also [refused four layers that only log](bugs/layers-that-only-l
 
 ## Wrong guesses
 
-- A write under `if rare and self.enabled` counted as a flag, and so a sound job of the tests was refused. A condition that the input does not decide now excuses it.
+- A write under `if rare and self.enabled` counted as a flag, and so a sound job of the tests was refused. A condition that the input does not decide now excuses it. So does an argument that is a text or a number, which refused another.
 - To keep the start quick, the code of PyTorch and transformers is not parsed. `super().forward(x)` then resolved only to the layer's own `forward`, and the value was lost on its way through. Such a call now passes its arguments on.
 - All of the job's own code that ran during a pass was read. That took in the tests' stand-in for a GPU, whose events read the clock. Now only the calls of layers and of the loss count.
 - A hook such as `lambda *_: times.update(now=time.time())` seemed to return the time. A lambda that has returned None from a call of a library now counts as returning nothing.

@@ -61,13 +61,11 @@ def global_uses(code: PassCode, run: Callable[[], object]) -> GlobalUses:
         not_run = _statements_not_run(code, run)
         flow = Flow(code, varying, not_run)
     written = tuple(place for place, nodes in uses.items() if not flow.stores.isdisjoint(nodes))
-    ungated = flow.stores.difference(node for branch in flow.gated for node in ast.walk(branch))
-    by_input_alone = [place for place in written if not ungated.isdisjoint(uses[place])]
     lines = ((place, Flow(code, nodes).acts_at) for place, nodes in uses.items())
     return GlobalUses(
         written=written,
         acted_on=tuple((place, line) for place, line in lines if line),
-        flags=tuple(_flags(code, uses, written, by_input_alone, not_run)),
+        flags=tuple(_flags(code, uses, written, not_run)),
     )
 
 
@@ -75,13 +73,17 @@ def _flags(
     code: PassCode,
     uses: dict[Place, list[ast.AST]],
     written: Collection[Place],
-    by_input_alone: Collection[Place],
     not_run: set[ast.AST],
 ) -> Iterator[tuple[Place, str]]:
     """A pass that has just acted on such a place has not set it.
 
     That goes for a cache too. But a cache has a computed key, or is filled depending on what the passes have kept.
     """
+    if not written:
+        return
+    by_tensors = Flow(code, set(_what_varies(code)) - code.plain_arguments, not_run)
+    ungated = by_tensors.stores.difference(node for branch in by_tensors.gated for node in ast.walk(branch))
+    by_input_alone = [place for place in written if not ungated.isdisjoint(uses[place])]
     idle = {node for statement in not_run for node in ast.walk(statement)}
 
     def nodes_of(place: Place) -> list[ast.AST]:

@@ -91,6 +91,8 @@ class PassCode:
         """Those that have run only in a backward pass."""
         self.arguments: dict[Key, int] = {}
         """The `id` of what each argument held."""
+        self.plain_arguments: set[Key] = set()
+        """Those that held a text, a number or None, as a setting does."""
         self.classes: dict[Function, type] = {}
         """That of each function's `self`. NoneType if it has had none, or several."""
         self.modules_in_place: set[str] = set()
@@ -131,6 +133,8 @@ class PassCode:
             self.modules_in_place.update(name for name, child in children if getattr(child, "inplace", False))
         for function in (functions := self._add(code, frame.f_globals, kind)):
             self.arguments |= {(function, name): id(value) for name, value in frame.f_locals.items()}
+            plain = (name for name, value in frame.f_locals.items() if isinstance(value, str | int | float | None))
+            self.plain_arguments.update((function, name) for name in plain)
             self.of_backward.update([function] if is_in_a_backward_pass() else [])
             if not (frame.f_back and self._reads(frame.f_back)):
                 self.entries.add(function)
