@@ -253,7 +253,7 @@ The [known issues](../README.md#known-issues) list each open bug. This is what t
 | [An order owes a step](what-an-order-owes.md), and [shown steps bind a resume](steps-that-were-shown.md) | More exits with 1. | A missing mount passes if etcd is on loopback, or the folder has files. Orders have not run with hundreds of hosts. |
 | [One table of the model's state](one-table.md) | A fork on other data needs `--sources new`, and some imports a flag. | [The store is unsigned.](bugs/store-is-unsigned.md) A distributed checkpoint that crashed between two ranks passes if a copy has lost its times. |
 | [Optional work ends no worker](optional-work.md), and every worker copies its whole state | [Within the noise](earlier-state.md), which was over the allowed 3%. Wide groups were not timed. | Hosts and coordinators still die if they cannot start some threads. One of 33 freezes ended with a SIGKILL of unknown origin, and passed later. |
-| [Every example is pinned](example-pins.md), [layers act on nothing outside](outside.md), and [a check that could not run refuses](unmade-checks.md) | Up to twice the first epoch's time for a tiny job that only loads, in its first form. | Two detectors stay, for `collate`. Objects that a data set keeps get no pins of examples, unless they are dictionaries or lists. |
+| [Every example is pinned](example-pins.md), [layers act on nothing outside](outside.md), and [a check that could not run refuses](unmade-checks.md) | Up to twice the first epoch's time for a tiny job that only loads, in its first form. | Two detectors stay, for `collate`. An object that a data set keeps is pinned only by its arrays. |
 
 - **Independent testers found 26 bugs in 0.4.0, and 17 more in the first fixes,** of which 14 were new with those and 3 trained another model in silence. So each rule needs another tester. Two of the 14 are open, both refusals of sound jobs. **The pins, the rule on outside state and the checks of shards had one tester for 20 minutes, and nobody has tried any fix of those 17.**
 - **src/ has grown from 85,000 to 92,000 lines.** The rules deleted 2,900.
