@@ -44,6 +44,9 @@ Once the layers have been timed, one search gets ten times the budget. Nobody wa
 ## What is left
 
 - A slice can be longer than it is charged for. The cuts of a deep model take up to 50 ms in one call of NumPy's loops, and Python's collector can add as much as it always could.
-- `Planner.usable` and `shortfall` still run within one turn. Over 60 pools that grew host by host, `usable` took at most 0.03 s. `shortfall` took 0.26 s, and now uses only the quick search beyond twelve workers. So its advice may name one worker too many.
+- `Planner.usable` and `shortfall` still run within one turn. Both are slow only while dozens of workers, all of different sizes, just fail to hold the model.
+  Over 40 such pools that grew host by host on a busy machine, `shortfall` took up to 8.7 s. It now uses only the quick search beyond twelve workers, and took up to 0.8 s. So its advice may name a few workers too many.
+  `usable` now drops a set of workers as soon as the others could not hold the rest. That took 130 even layers from 0.6 to 0.02 s, and each pool became usable with the same worker as before.
+  **For 500 lumpy layers the bound is too weak, and one call still takes 1 to 2.5 s,** once for each new set of sizes. A narrower search would miss pipelines that are found today, and too many callers need the answer at once for slices.
 
 **Deleted:** nothing but repeated work. This design adds about 300 lines.

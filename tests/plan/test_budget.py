@@ -1,15 +1,20 @@
 """A plan's work is bounded, and a plan that has run out of it still fits, and is as safe."""
 
 import random
+from heapq import nsmallest
 
+import msgspec
 import pytest
 
 from benchmarks.planning import draw_pool, draw_profile, holding
-from tests.plan.test_unequal import any_pool, assert_fits, lone_layers
+from tests.plan.test_deep_models import lumpy_profile
+from tests.plan.test_unequal import BLOCK, BLOCKS, any_pool, assert_fits, lone_layers
 from unbroken.plan.budget import FULL_WORK, Budget
 from unbroken.plan.candidate import CandidateLayout, WorkerSpec
 from unbroken.plan.cost_model import CostModel
+from unbroken.plan.costs import Costs
 from unbroken.plan.layout import LayoutConfig
+from unbroken.plan.packing import Packing
 from unbroken.plan.planner import Planner
 from unbroken.preflight.profile import JobProfile
 
@@ -50,6 +55,27 @@ def test_the_hardest_pools_are_planned_within_the_budget_and_in_short_slices(
     assert_fits(profile, planner.plan(holding(profile, first, pool), first, budget=budget).layout, pool)
     assert budget.spent < 1.1 * FULL_WORK
     assert sum(slices) < 60_000 and max(slices) < 1000
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_the_bound_on_what_workers_can_hold_drops_no_pipeline_that_just_fits(seed: int) -> None:
+    draw = random.Random(seed)
+    costs, cuts = Costs(lumpy_profile(draw, 40)), [0, *sorted(draw.sample(range(1, 40), 9)), 40]
+    memories = sorted(int(costs.worker_memory([(*cuts[n : n + 2], 1)], lockstep=True)) + 1 for n in range(10))
+    packing = Packing(costs, 1, 1, 40)
+    assert packing._search(memories, 1, 1024, packing._capacities(memories))
+
+
+def test_workers_that_just_fail_to_hold_an_even_model_need_no_wide_search(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Each has room for three blocks, and a little that is of no use."""
+    profile = msgspec.structs.replace(BLOCKS, layers=(BLOCK,) * 121)
+    packing, widths = Packing(Costs(profile), 1, 1, 121), []
+    memories = [int(Costs(profile).worker_memory([(0, 3, 1)])) + (number << 20) for number in range(40)]
+    monkeypatch.setattr(
+        "unbroken.plan.packing.nsmallest", lambda width, *a, **k: widths.append(width) or nsmallest(width, *a, **k)
+    )
+    assert packing.find(memories) is None and max(widths) == 8
+    assert packing.find([*memories, memories[0]])
 
 
 def test_a_plan_does_not_depend_on_what_the_planner_has_cached() -> None:

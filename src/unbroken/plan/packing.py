@@ -17,9 +17,10 @@ import numpy
 from unbroken.plan.costs import Costs, Floats
 from unbroken.plan.cuts import PLACES, spread_places
 
-_NARROW, _WIDE = 8, 1024
-"""How many states a stage keeps: in a quick search, and in a thorough one, which is complete for any twelve workers."""
+_NARROW, _MEDIUM, _WIDE = 8, 64, 1024
+"""How many states a stage keeps. A thorough search tries each in turn, and is complete for any twelve workers."""
 _SEARCHED_COMPLETELY = 12
+_CACHED_STARTS = 512
 _MIB = 1 << 20
 
 
@@ -42,7 +43,12 @@ class Packing:
         self._costs, self._limit, self._min_stages, self._max_stages = costs, lowest_limit, min_stages, max_stages
         self._layers = len(costs.bytes_at_cut) - 1
         self._spread = set(spread_places(costs.bytes_at_cut, max(PLACES, 2 * min_stages)))
-        self._from_start = lru_cache(maxsize=256)(self._memory_from_start)
+        prefixes = costs.chunks_from(0)
+        self._weight_before = numpy.pad(prefixes.state + prefixes.sums + prefixes.activations, (1, 0)).astype(
+            numpy.int64
+        )
+        """By place, a measure of the layers before it. It adds up over stages, which their memory does not."""
+        self._from_start = lru_cache(maxsize=_CACHED_STARTS)(self._memory_from_start)
         self._from_any = lru_cache(maxsize=256)(self._memory_from_any)
         self._thorough = lru_cache(maxsize=64)(self._search_thoroughly)
 
@@ -87,13 +93,34 @@ class Packing:
         return Shortfall(unavoidable, sizes[index] if index < len(sizes) else enough)
 
     def _search_thoroughly(self, memories: Sequence[int]) -> Pipeline | None:
-        return self._search(memories, self._min_stages, _NARROW) or self._search(memories, self._min_stages, _WIDE)
-
-    def _search(self, memories: Sequence[int], min_stages: int, width: int) -> Pipeline | None:
-        """`memories` are in ascending order. `levels[n]` maps each set of n workers to where their stages can end."""
         if not self._could_hold_the_state(memories):
             return None
-        levels, spent = [{0: 1}], {0: 0}
+        if found := self._search(memories, self._min_stages, _NARROW):
+            return found
+        capacities = self._capacities(memories) if self._layers <= _CACHED_STARTS else ()
+        widths = (_MEDIUM, _WIDE) if len(memories) > _SEARCHED_COMPLETELY else (_WIDE,)
+        return next(filter(None, (self._search(memories, self._min_stages, w, capacities) for w in widths)), None)
+
+    def _capacities(self, memories: Sequence[int]) -> list[int]:
+        """For each worker, the largest `_weight_before` of any stage that it could hold."""
+        capacities = numpy.zeros(len(memories), numpy.int64)
+        for start in range(self._layers):
+            least_from = numpy.minimum.accumulate(self._from_start(start)[:start:-1])[::-1]
+            stops = start + numpy.searchsorted(least_from, memories, side="right")
+            numpy.maximum(capacities, self._weight_before[stops] - self._weight_before[start], out=capacities)
+        return list(map(int, capacities))
+
+    def _search(
+        self, memories: Sequence[int], min_stages: int, width: int, capacities: Sequence[int] = ()
+    ) -> Pipeline | None:
+        """`memories` are in ascending order. `levels[n]` maps each set of n workers to where their stages can end.
+
+        With `capacities`, a set is dropped as soon as the other workers could not hold the rest of the model.
+        """
+        if not self._could_hold_the_state(memories):
+            return None
+        levels, spent, unused = [{0: 1}], {0: 0}, {0: sum(capacities)}
+        weight_after = (self._weight_before[-1] - self._weight_before).tolist()
         choices = lru_cache(maxsize=None)(lambda places: self._choices(places, memories))
         for stages in range(1, len(memories) + 1):
             level: dict[int, int] = defaultdict(int)
@@ -102,12 +129,20 @@ class Packing:
                     # Of the workers that reach these stops, the smallest unused one leaves the most for later stages.
                     taken = used >> smallest
                     worker = smallest + (~taken & (taken + 1)).bit_length() - 1
-                    if worker < len(memories):
-                        level[used | 1 << worker] |= stops
-                        spent[used | 1 << worker] = spent[used] + memories[worker]
+                    if worker >= len(memories):
+                        continue
+                    after = used | 1 << worker
+                    if capacities:
+                        unused[after] = unused[used] - capacities[worker]
+                        if unused[after] < weight_after[stops.bit_length() - 1]:
+                            continue
+                    level[after] |= stops
+                    spent[after] = spent[used] + memories[worker]
             whole = [used for used, places in level.items() if places >> self._layers]
             if whole and stages >= min_stages:
                 return self._trace_back(levels, whole[0], memories)
+            if not level:
+                return None
             held = self._from_start(0)
             wasted = {used: spent[used] - held[places.bit_length() - 1] for used, places in level.items()}
             levels.append({used: level[used] for used in nsmallest(width, level, key=wasted.__getitem__)})
