@@ -49,7 +49,7 @@ Seconds from the command to step 1, on 100 hosts. The versions took turns. In br
 The requests that went are the looks for a verdict once the preflight has one, a second reading in the check of the data, and a crowd's first look at the ledger, which now comes a deadline later. No check was dropped.
 
 **Why the pages are held, and not put into the heap.** A warm heap helps only tensors below 32 MiB. Larger ones get mappings of their own, and the heap would then add to the peak. So the worker holds plain mappings, and returns them to the kernel as it grows.
-It holds at most half of what would be free beside the whole model, marks them as dispensable, and stops touching as soon as it has a task. A job that fills its hosts gets none. We did not time a start on one machine, where a worker hardly waits.
+It holds at most half of what would be free beside the whole model, marks them as dispensable, and stops touching as soon as it has a task. A job whose state fills its hosts gets none. We first thought that this was enough, but a test of a full worker went 13% over its memory: one pass of large logits outgrew the returning of pages. So a step now begins with at most half of what its plan leaves spare. We did not time a start on one machine, where a worker hardly waits.
 
 ## What was not built
 

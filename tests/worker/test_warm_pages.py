@@ -38,7 +38,7 @@ def test_a_task_ends_the_touching_and_the_first_step_ends_it_for_good(monkeypatc
     for blocks in (2, 5):
         pages.grow(lambda blocks=blocks: len(touched) < blocks)
         assert len(touched) == blocks
-    pages.begin_step()
+    pages.begin_step(0)
     pages.grow(lambda: True)
     assert len(touched) == 5
 
@@ -52,11 +52,21 @@ def test_the_pages_go_back_ahead_of_the_first_step_s_growth(monkeypatch: pytest.
     pages.grow(lambda: True)
     pages.keep_ahead()
     held = [16 * len(blocks)]
-    pages.begin_step()
+    pages.begin_step(1000 * MIB)
     for used[0] in (0, 64 * MIB, 32 * MIB, 500 * MIB):
         pages.keep_ahead()
         held.append(16 * len(blocks))
     assert held == [320, 192, 128, 128, 0]
+
+
+def test_a_step_begins_with_no_more_pages_than_its_plan_leaves_room_for(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(warm_pages, "_touched_block", lambda: None)
+    monkeypatch.setattr(warm_pages, "_resident_bytes", lambda: 0)
+    pages = WarmPages(1000 * MIB)
+    pages.grow(lambda: True)
+    for spare, blocks in ((64 * MIB, 2), (-1, 0)):
+        pages.begin_step(spare)
+        assert len(vars(pages)["_blocks"]) == blocks
 
 
 def test_released_pages_leave_the_process() -> None:

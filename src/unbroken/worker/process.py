@@ -190,7 +190,7 @@ class _TrainingThread:
                 self._timer.begin_update()
                 self.pages.release()
             elif isinstance(task, Compute):
-                self.pages.begin_step()
+                self.pages.begin_step(trainer.stage.spare_memory if trainer.stage else 0)
             elif isinstance(task, Load):
                 self._watchdog.count_load()
                 if not trainer.replica.state_hashes.digests:

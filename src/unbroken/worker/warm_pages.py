@@ -50,11 +50,13 @@ class WarmPages:
             except OSError:
                 self.release()
 
-    def begin_step(self) -> None:
+    def begin_step(self, spare_memory: int) -> None:
+        """One pass may outgrow `keep_ahead`, so only those blocks stay that fit beside all that the plan needs."""
         self._missing = 0
         if self._blocks and self._ceiling is None:
             self._ceiling = _resident_bytes() - _AHEAD
             self.keep_ahead()
+        del self._blocks[max(spare_memory, 0) // 2 // _BLOCK :]  # The step's spare sums may take the other half.
 
     def keep_ahead(self) -> None:
         if self._blocks and self._ceiling is not None:
