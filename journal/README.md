@@ -302,7 +302,6 @@ Faults:
 - **The simulation never lends sums in shared memory,** and few of its seeds spare a slow member of an all-reduce.
 - **`make rehearse`, the cluster's audit on one machine, has not passed as a whole.** It has had too few cores for its time limits, and four of its checks each misjudge one case ([one-audit-harness.md](one-audit-harness.md)).
 - **One eviction is unexplained.** In a storm on 64 hosts, a worker that may have been healthy was evicted, and we have not examined why ([cluster-64.md](cluster-64.md#notes-on-the-runs-at-582e738)).
-- **A coordinator that gets too little processor time keeps the leadership,** even when another host is idle ([relays.md](relays.md#on-a-real-network)). Only above 250 workers does one on a worker's host hand over to a spare.
 - **A leak of threads is not ruled out.** In `make storm`, one worker once gained three threads, which never happened again, and most relays live too briefly to show a leak ([chaos.md](chaos.md#fewer-threads-and-descriptors)).
 - **The storm's check for leaked file descriptors can raise a false alarm.** A worker in a larger data-parallel group holds more descriptors, and the check cannot tell that from a leak ([chaos.md](chaos.md#still-open)).
 

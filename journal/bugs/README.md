@@ -612,7 +612,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [One host's thin link holds the whole run to its speed](thin-link-holds-the-run-to-its-speed.md) | fixed |
 | [The loss of all relays at once evicts healthy workers](loss-of-all-relays-evicts-healthy-workers.md) | fixed |
 | [With sites and racks, the whole model sat on one worker beside spares](lone-worker-wins-over-one-rack.md) | fixed |
-| [A coordinator that gets too little of a core keeps the lead beside an idle host](starved-coordinator-keeps-the-lead.md) | **open** |
+| [A coordinator that gets too little of a core keeps the lead beside an idle host](starved-coordinator-keeps-the-lead.md) | fixed |
 | [The dashboard and `status` have small faults](small-faults-of-the-dashboard.md) | **open** |
 | [With `--wandb`, a set that a resume adds lacks its first point](followed-tracker-lacks-a-first-point.md) | **open** |
 | [`unbroken plan` is about 20% too hopeful on separate hosts](plan-is-too-hopeful-on-separate-hosts.md) | **open** |

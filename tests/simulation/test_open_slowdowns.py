@@ -12,7 +12,7 @@ from tests.simulation.script import JITTERS, Script, scenario
 from tests.simulation.transport import Transport
 from tests.simulation.worker import Worker
 from tests.simulation.world import DEADLINE
-from tests.support.open_bugs import expect, open_bug
+from tests.support.open_bugs import expect
 from unbroken import events
 from unbroken.comm import messages as m
 from unbroken.comm.settings import Cadence
@@ -103,7 +103,6 @@ def test_a_host_with_a_thin_link_costs_little_more_than_one_that_is_gone(monkeyp
     expect(thin > gone / 2, f"{thin} steps with that host, and {gone} without it")
 
 
-@open_bug("starved-coordinator-keeps-the-lead")
 @pytest.mark.parametrize("seed", JITTERS)
 def test_a_starved_coordinator_makes_way_for_an_idle_host(seed: int) -> None:
     """It gets a sixth of its core, in pauses that are too short for an election. The last host has no workers."""

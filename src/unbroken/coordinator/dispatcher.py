@@ -28,8 +28,14 @@ _REPEAT = 0.2
 """A multiple of --deadline. A command is not repeated sooner on a connection that is still open."""
 _LONG_TURN = 0.06
 """A multiple of --deadline. After computing for so long, the coordinator reads its messages before it judges anyone."""
+_BEHIND = 0.1
+"""Seconds."""
 _MESSAGES_PER_TURN = 64
 """Relays get their answers at the end of a turn, so it must be short even for a coordinator that is short of a core."""
+
+
+def _machine(host: str) -> str:
+    return m.machine_of(f"{host}-0-0")
 
 
 class Dispatcher:
@@ -170,6 +176,10 @@ class Dispatcher:
         self._connections.flush(timings.hold(self._coordinator.config.deadline, self._membership.world_size), now)
 
     def _review_relays(self) -> None:
+        """A new table costs a heartbeat and an answer for each host, so it is not added to a backlog."""
+        is_behind = self._backlog.is_being_read(self._ticked_at) and self._backlog.seconds(self._ticked_at) > _BEHIND
+        if is_behind and self.relays.table.turns > 1 and not self.relays.is_short:
+            return
         resumed_at = self._membership.resumed_at if self.relays.table.turns > 1 else 0.0
         self.subscribers.review_relays(self._membership.now, resumed_at)
         table = self.relays.table
@@ -225,7 +235,7 @@ class Dispatcher:
             self._connections.send(route, m.Refusal(message))
         else:
             present = tuple(filter(None, (coordinator.commit.paused or coordinator.commit.laid_out, coordinator.ended)))
-            coordinator.watchers.takes_turns = self.relays.table.turns > 1
+            coordinator.watchers.takes_turns = coordinator.side.takes_turns = self.relays.table.turns > 1
             coordinator.mandate.has_relays = bool(self.relays.table.relays)
             coordinator.hear_host(heartbeat)
             self._account_for_inherited_relays()
@@ -237,8 +247,17 @@ class Dispatcher:
             coordinator.hear_setbacks(heartbeat.host, heartbeat.setbacks)
             for incident in heartbeat.incidents:
                 coordinator.incident(incident)
-            if coordinator.watchers.is_ready_spare(heartbeat.host) and coordinator.may_hand_over:
+            if self._should_hand_over_to(heartbeat):
                 self.subscribers.invite(heartbeat.host, self._lease.revision)
+
+    def _should_hand_over_to(self, heartbeat: m.HostHeartbeat) -> bool:
+        """A starved coordinator waits for no calm moment, since it is the reason why none comes."""
+        coordinator = self._coordinator
+        if coordinator.mandate.starvation.is_starved and not heartbeat.workers:
+            own = coordinator.config.agent or coordinator.config.process.host
+            is_elsewhere = _machine(heartbeat.host) != _machine(own)
+            return is_elsewhere and not (coordinator.stop.is_asked or coordinator.stop.closing or coordinator.ended)
+        return coordinator.watchers.is_ready_spare(heartbeat.host) and coordinator.may_hand_over
 
     def _account_for_inherited_relays(self) -> None:
         relays, coordinator = self._inherited_relays, self._coordinator

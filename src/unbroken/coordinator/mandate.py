@@ -15,6 +15,7 @@ from unbroken.coordinator.liveness import SILENCES, Reason
 from unbroken.coordinator.membership import SILENCE, Membership
 from unbroken.coordinator.regrouping import Regrouping
 from unbroken.coordinator.sightings import TURNS
+from unbroken.coordinator.starvation import Starvation
 
 # Durations, as multiples of --deadline.
 _IN_TOUCH = 0.25
@@ -58,7 +59,7 @@ class Mandate:
         self._asked_at = self._unrivalled_at = self._rivalled_at = -math.inf
         """When the store was last asked for a rival, when it had none, and when it had one."""
         self._host_heard_at: dict[str, float] = {}
-        self.regrouping = Regrouping(deadline)
+        self.regrouping, self.starvation = Regrouping(deadline), Starvation(deadline)
         self._silent_hosts: int | None = None
         """The result of `_count_silent_hosts`, until the next review."""
         self._named: set[str] = set()
@@ -192,6 +193,7 @@ class Mandate:
 
     def was_paused(self, seconds: float) -> None:
         """Notes that the process has just not run for so long."""
+        self.starvation.note_turn(self._membership.elapsed, seconds)
         if seconds > self._pause_seconds:
             now = self._membership.now
             if now - self._paused_at < _STARVED * self._deadline:

@@ -40,10 +40,13 @@ class Relays:
         self._fan_in, self._deadline, self._reviewed_at = fan_in, deadline, 0.0
         self._exchanged_at = 0.0
 
+    @property
+    def is_short(self) -> bool:
+        return self.table.turns > max(len(self.table.relays), 1)
+
     def is_growing(self, now: float) -> bool:
         """Whether a review is due before the usual one."""
-        is_short = self.table.turns > max(len(self.table.relays), 1)
-        return is_short and now - self._reviewed_at > _GROWING * self._deadline
+        return self.is_short and now - self._reviewed_at > _GROWING * self._deadline
 
     def give_up_inherited(self) -> bool:
         """For when every host has come or is gone. Returns whether any were still awaited, so that a review is due."""

@@ -141,16 +141,19 @@ class _BusyTimer:
     """Measures the time for which this thread runs or waits for a core. Unlike a freeze, both count as elapsed."""
 
     def __init__(self) -> None:
-        self._schedstat, self._total = -1, 0.0
+        self.waited = 0.0
+        """The part of the last result that was a wait for a core."""
+        self._schedstat, self._ran, self._queued = -1, 0.0, 0.0
         with suppress(OSError):
             self._schedstat = os.open("/proc/thread-self/schedstat", os.O_RDONLY)
         self.since_last()
 
     def since_last(self) -> float:
-        before, self._total = self._total, time.thread_time()
+        ran, queued, self._ran = self._ran, self._queued, time.thread_time()
         with suppress(OSError, IndexError):
-            self._total += int(os.pread(self._schedstat, 64, 0).split()[1]) / 1e9
-        return self._total - before
+            self._queued = int(os.pread(self._schedstat, 64, 0).split()[1]) / 1e9
+        self.waited = self._queued - queued
+        return self._ran - ran + self.waited
 
 
 def _config(candidacy: Candidacy, generation: int, last: Status | None) -> CoordinatorConfig:
@@ -247,6 +250,7 @@ class _Server:
             lease = self._lease
             coordinator.mandate.hear_lease(lease.confirmations, lease.confirmed, lease.replaceable, lease.doubts)
             self._dispatcher.tick(now, time.time, busy.since_last())
+            coordinator.mandate.starvation.note_wait(busy.waited)
             if self._agent.fileno() in ready:
                 poller.unregister(self._agent.fileno())
                 self._leave_at = now + (0 if coordinator.ended else _LINGER_SECONDS)

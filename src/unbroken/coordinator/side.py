@@ -11,7 +11,7 @@ from unbroken.coordinator.rendezvous import Rendezvous
 # Durations, as multiples of --deadline.
 _STORE_AWAY = 2
 """By then the other side has noticed too, if the store is away for all."""
-_GATHERING = 2
+_GATHERING, _REGROUPING = 2, 0.55
 _PAUSE_WITH_TURNS = 0.5
 """A large run's workers come relay by relay, and count as in touch only after their first answers."""
 
@@ -20,6 +20,8 @@ class Side:
     def __init__(self, config: CoordinatorConfig, membership: Membership, rendezvous: Rendezvous) -> None:
         self.predecessor = 0
         """The last generation of an earlier coordinator that any worker has reported."""
+        self.takes_turns = False
+        """Whether the run is too large for all hosts to connect to the coordinator."""
         self._config, self._membership, self._rendezvous = config, membership, rendezvous
         self._seniority = max(config.inherited.seniority, -term_of(config.generation))
         self._store_away_since = math.inf if config.inherited.saves else -math.inf
@@ -33,6 +35,9 @@ class Side:
 
     def rank(self, is_paused: bool, waits_for_store: bool) -> Rank:
         now, deadline, workers = self._membership.now, self._config.deadline, self._membership.count_in_touch()
+        if self.takes_turns:  # After a split, half of this side may be looking for other relays.
+            heard_lately, _ = self._membership.head_count(_REGROUPING * deadline)
+            workers = min(2 * workers, max(workers, heard_lately))
         pause = _PAUSE_WITH_TURNS * deadline if self._rendezvous.had_turns else doubt_seconds(deadline) / 2
         if now < min(self._rendezvous.last_return + pause, _GATHERING * deadline):
             workers = max(workers, self._config.inherited.workers)  # They are still arriving.

@@ -146,7 +146,11 @@ class Subscribers:
         """No relay counts as silent for a delay of the coordinator's own, which ended at `resumed_at`."""
         if self._may_be_cut_off(now):
             return
-        heartbeats = {name: (host.heartbeat, max(host.heard_at, resumed_at)) for name, host in self._hosts.items()}
+        replaced = {host.heartbeat.stands_in_for for host in self._hosts.values()} - {""}  # Those have no excuse.
+        heartbeats = {}
+        for name, host in self._hosts.items():
+            heard_at = host.heard_at if host.heartbeat.relay in replaced else max(host.heard_at, resumed_at)
+            heartbeats[name] = host.heartbeat, heard_at
         self._relays.put_off_exchange(resumed_at)
         self._relays.review(heartbeats, now, self.size)
 

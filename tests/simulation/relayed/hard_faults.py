@@ -85,7 +85,8 @@ def split(crowd: Crowd, margin: int, is_shuffled: bool) -> str:
     leader, layout = crowd.leader, _layout(crowd, began)
     crowd.wait(3 * DEADLINE)
     assert crowd.leader is leader and len(crowd.run.leaders) <= 3, f"{len(crowd.run.leaders) - 1} elections"
-    assert len(leader.machine.commit.laid_out.workers) == max(len(near), len(far))
+    assert len(leader.machine.membership.live) == max(len(near), len(far)), "the smaller side leads"
+    assert leader.machine.commit.laid_out, "it does not train"
     return f"{len(crowd.run.leaders) - 1} elections, and {layout}"
 
 

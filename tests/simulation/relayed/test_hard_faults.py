@@ -3,6 +3,7 @@
 import pytest
 
 from tests.simulation.relayed.hard_faults import FAULTS, LOSSES, lose, relays, training
+from tests.simulation.run import simulate
 from tests.simulation.script import JITTERS
 from tests.simulation.test_known_issues import happens
 from tests.simulation.world import DEADLINE
@@ -63,3 +64,19 @@ def test_no_host_stands_in_for_relays_that_merely_lack_a_coordinator(monkeypatch
     monkeypatch.setattr(Siblings, "hear_plea", lambda _, __, plea: plea.is_urgent and pytest.fail("an orphan"))
     crowd.lose([crowd.leader.home])
     crowd.wait(DEADLINE)
+
+
+def test_a_few_hosts_that_outlive_all_their_siblings_need_no_turn_if_their_relays_crashed() -> None:
+    crowd = training(hosts=60, fan_in=12)
+    by_relay = {host.followed.address: host for host in crowd.run.hosts if not host.connections.is_direct}
+    left = [*crowd.run.hosts[:2], *list(by_relay.values())[:5]]
+    lost = [host for host in crowd.run.hosts if host not in left]
+    crowd.declare("etcd_away")
+    crowd.cut(["etcd"], [host.name for host in left[2:]])
+    crowd.lose(lost, quietly=False)
+    crowd.wait(1.5 * DEADLINE)
+    assert crowd.evicted() == {f"{host.name}-0-0" for host in lost}
+
+
+def test_hosts_that_are_stopping_stand_in_for_the_relays_that_have_exited() -> None:
+    assert not (result := simulate(6500000108)).check, str(result)

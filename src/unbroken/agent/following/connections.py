@@ -14,6 +14,7 @@ from unbroken.comm import messages as m
 from unbroken.comm.listener import Listener, open_listener
 from unbroken.comm.settings import Settings
 from unbroken.comm.sockets import Connection, Network
+from unbroken.events import Evicted
 
 _HEAD_START = 0.12
 """If the second relay reports a new coordinator, the current one is suspected sooner, by this share of the deadline."""
@@ -65,7 +66,8 @@ class AgentConnections:
         self._gist: object = None  # What the last full heartbeat said, and where it went.
         self._sent_in_full_at = 0.0
         self._sightings_sent: tuple[object, float] = None, 0.0  # Where the whole table last went, and when.
-        self._overdue = self._has_had_turns = False
+        self._evictions_sent: set[Evicted] = set()  # In that table, or since.
+        self._overdue = self._has_had_turns = self._has_relay_crashed = False
         self._tried: list[str] = []  # The relays that got the last heartbeat.
         self._has_turn = False  # Whether a host of a large run, which could use relays, may now dial the coordinator.
         self._answered = 0.0
@@ -167,8 +169,10 @@ class AgentConnections:
         interval = (_WATCHER_S_TABLE if self.watcher.is_appointed else 1) * self._settings.deadline
         if to != (self.coordinator, self.route) or now - then > interval:
             self._sightings_sent = (self.coordinator, self.route), now
+            self._evictions_sent = set(heartbeat.sightings.unwritten)
             return heartbeat
-        evicted = (event.worker for event in heartbeat.sightings.unwritten)
+        evicted = [event.worker for event in heartbeat.sightings.unwritten if event not in self._evictions_sent]
+        self._evictions_sent.update(heartbeat.sightings.unwritten)
         excerpt = self.watcher.table.excerpt(heartbeat.sightings.time, evicted)
         return msgspec.structs.replace(heartbeat, sightings=excerpt)
 
@@ -176,7 +180,9 @@ class AgentConnections:
         """A relay passes short heartbeats on as one list, which costs the coordinator almost nothing."""
         pulse, deadline = heartbeat.pulse, self._settings.deadline
         gist = addresses, list(pulse.silences), msgspec.structs.replace(heartbeat, sent=0.0, pulse=m.Pulse())
-        is_calm = pulse.following and max(pulse.silences.values(), default=0.0) < RUNNING * deadline
+        # In a large run, full heartbeats for each late answer would keep a slow coordinator from catching up.
+        may_wait = pulse.following or self.table.turns > 1
+        is_calm = may_wait and max(pulse.silences.values(), default=0.0) < RUNNING * deadline
         is_repeat = gist == self._gist and now - self._sent_in_full_at < _IN_FULL * deadline
         if is_calm and is_repeat and not self.is_direct and addresses == [self._selector.address]:
             return m.ShortHostHeartbeat(pulse)
@@ -240,7 +246,7 @@ class AgentConnections:
         if relay and relay != selector.address:
             selector.flee_to(relay, now)
             self.connect(self.coordinator)
-        if siblings.must_stand_in and self.may_relay:
+        if siblings.must_stand_in and self._may_stand_in:
             self._stands_in_for, self._stood_in_at = selector.address, now
             self._relay = self._relay or self._start_relay()
             self._relay.follow(m.Route(self.table.coordinator, self.route.generation) if self.route else None)
@@ -248,13 +254,18 @@ class AgentConnections:
             self.connect(self.table.coordinator)
         if self._relay and self.relaying:
             siblings.answer(self._relay.address)
-        elif relay or (is_relayed and self.may_relay):  # Otherwise a younger sibling must stand in.
+        elif relay or (is_relayed and self._may_stand_in):  # Otherwise a younger sibling must stand in.
             siblings.answer(relay)
+
+    @property
+    def _may_stand_in(self) -> bool:
+        """Even a host that is stopping does, since the last checkpoint needs its workers and its siblings'."""
+        return not self._has_relay_crashed and (self.may_relay or bool(self.watcher.pulse.silences))
 
     def _review_standing_in(self, now: float) -> None:
         self._stood_in_at = now if self.in_use else self._stood_in_at
         is_idle = now - self._stood_in_at > _STANDS_IN * self._settings.deadline
-        if is_idle or not (self._relay and self.may_relay):
+        if is_idle or not self._relay:
             self._stands_in_for = ""
             self._selector.choose(self.table, self._needs_direct_route(self.table))
             self.connect(self.coordinator)
@@ -305,6 +316,8 @@ class AgentConnections:
 
     def _await_turn(self, now: float, silence: float) -> None:
         relays, self._has_turn = self._selector.relays, self._selector.review(now, silence)
+        # Each relay has one last sibling. But if all relays are merely silent, every host may take itself for that.
+        self._has_turn |= self.is_last_sibling and self._selector.was_hung_up_on
         if self.coordinator and not self._has_turn:
             self.connect("")
         elif relays != self._selector.relays:
@@ -335,7 +348,7 @@ class AgentConnections:
         if relay.status is not None:
             self._relay, self.heartbeat_due = None, True
         if relay.status:
-            self.may_relay = False
+            self.may_relay, self._has_relay_crashed = False, True
             self._warn(f"This host's relay ended with status {relay.status}, so another host will relay in its place.")
 
     def _update_sockets(self) -> None:

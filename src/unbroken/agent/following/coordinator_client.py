@@ -247,7 +247,7 @@ class CoordinatorClient:
         return message.events[known:]
 
     def _take_over(self, revision: int) -> None:
-        """The coordinator shares a core with workers, and will resign when it finds this host's claim."""
+        """The coordinator is starved or shares a core with workers, and will resign when it finds this host's claim."""
         if not self._candidacy.settings.workers and self._now >= self._take_over_at:
             self._take_over_at = self._now + _TAKE_OVER * self._deadline * 2**self._take_overs
             self._take_overs += 1

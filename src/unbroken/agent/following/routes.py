@@ -120,6 +120,11 @@ class RouteSelector:
     def _has_lost(self, relay: str, now: float) -> bool:
         return relay in self._dropped or now - self._asked_at.get(relay, now) > _MUTE * self._deadline
 
+    @property
+    def was_hung_up_on(self) -> bool:
+        """Whether the current relay has closed its connection, which shows that the host's own network works."""
+        return self.address in self._dropped
+
     def live_relay(self, now: float, silence: float) -> str:
         """The current one, or else another that has just shown that it lives. Empty if there is none."""
         if not (self._is_suspected(silence) and self._has_lost(self.address, now)):
@@ -205,8 +210,12 @@ class RouteSelector:
             self.note_network(now)
         # When an outage ends, its own relays are about to answer. All hosts would dial nine, and keep those from it.
         is_online = now - self._online_since > _MUTE * self._deadline
+        is_online |= is_unserved and self._dropped.issuperset(self.relays)  # No outage closes connections.
         if needs_more and is_online and len(self.relays) < min(_LAST_RESORTS, len(self.known.relays)):
-            self.relays = tuple(dict.fromkeys(self.relays + _ranked(self.known.relays, self._host)))[:_LAST_RESORTS]
+            # One that still has a relay tries one more at a time. In a failover, half of all hosts may be such.
+            most = _LAST_RESORTS if is_unserved else len(self.relays) + 1
+            self.relays = tuple(dict.fromkeys(self.relays + _ranked(self.known.relays, self._host)))[:most]
+            self._online_since = now
         if not is_unserved:
             self._unserved_since = math.inf
             return False

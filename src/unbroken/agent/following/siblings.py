@@ -63,7 +63,7 @@ class Siblings:
     @property
     def has_no_elder(self) -> bool:
         """Whether this host is an orphan, and no elder sibling is left."""
-        if self._orphaned_at == math.inf or self._referrals:
+        if self._orphaned_at == math.inf or self._referrals or not self._roster:
             return False
         return not self._elders or self._now - self._all_asked_at > _PATIENCE * self._deadline
 
