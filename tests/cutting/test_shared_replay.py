@@ -198,6 +198,7 @@ WAYS = SHARING | {
     "skips a block": lambda model, block, x, kept: x if is_late() and block.number == 1 else block(x),
     "comparison": lambda model, block, x, kept: block(x * (torch.zeros(()) < kept.first)),
     "lent object": lambda model, block, x, kept: block(x, "lends", kept.cache),
+    "comparison with a weight": lambda model, block, x, kept: block(x) * (kept.first < block.linear.bias),
     "setting": _sets,
     "setting for a while": _sets_for_a_while,
     "table": _fills,
@@ -226,6 +227,10 @@ def replays_for_a_micro_batch(job: Job) -> float:
 def test_sharing_changes_no_bit(way: str) -> None:
     replays = replays_for_a_micro_batch(job_with(partial(Model, way), steps=3))
     assert replays == 2 or way not in SHARING  # One for the last layer, and one for all others.
+
+
+def test_it_changes_none_in_bfloat16() -> None:
+    assert replays_for_a_micro_batch(job_with(partial(Model, "weight"), steps=2, precision="bf16-mixed")) == 2
 
 
 @pytest.mark.parametrize("use_cache", [False, True])

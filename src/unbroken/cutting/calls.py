@@ -110,8 +110,10 @@ class Call:
         return f"={zlib.crc32(repr(given).encode()):x}" if given else "="
 
     def may_be_mirrored(self) -> bool:
-        """Python turns `a < b` into `b > a` if only `b` is of a subclass, as a stand-in is."""
-        return self.name in MIRRORED and type(self.args[0]) is not Tensor and type(self.args[-1]) is Tensor
+        """Python turns `a < b` into `b > a` if only `b` is of a subclass, as a stand-in or a weight is."""
+        if self.name not in MIRRORED or len(self.operands) != 2:
+            return False
+        return any(type(one) is not Tensor for one in self.operands)
 
     def generators(self) -> list[torch.Generator]:
         """Those that `forward` has made for itself."""
