@@ -33,12 +33,28 @@ Two rules keep a changing pool from starting its plan anew for ever. If workers 
 
 Once the layers have been timed, one search gets ten times the budget. Nobody waits for it, and it is dropped if a worker comes or goes. It makes up for what the budget has cut from the first plan, at the price of one change of layout.
 
+## What the budget costs
+
+Each of 360 random pools got a first plan, a search from that plan, and a plan after the loss of a host. Every pool that had a layout before has one now, and none lost its replicas or its second rack.
+
+| workers | plans | the same step time | over 3% slower | the worst |
+|---|---|---|---|---|
+| 16, 32 and 64 | 537 | 534 | 0 | |
+| 128 | 180 | 174 | 4 | 6.4 times, and 18 after the loss |
+| 512 | 177 | 170 | 0 | 1.01 |
+| 1,000 | 180 | 174 | 4 | 8.7 |
+
+Those eight plans belong to four pools. We fitted the phases' shares on the same pools, so new ones may do worse. The thorough search mends two of the four, among them that of 128 workers. One stays 8% slower.
+The last stays 8.7 times as slow, although its thorough search spends a tenth of its budget. The old code found that layout from a first plan that differed by three workers. Deep pipelines that only just fit their memory are as chancy as they were.
+
+In the simulation, 640 and 1,000 workers of unequal memory, in two racks of two sites, made three steps under one coordinator, with no eviction. With every plan cut into slices, 800 seeds of six ranges had no violation.
+
 ## What lost
 
 - **A thread,** rejected by reasoning. Each call into ZeroMQ gives up the GIL, and would then wait 5 ms for it: 200 messages a second, where 1,000 workers send 2,000. The simulation could not have repeated it either.
 - **Another process,** likewise not built. It needs a fork of a process with threads, or a second import, and one more thing that can die.
 - **Pings from within a blocking plan.** The hosts would have been content, but no step would have been decided and nobody evicted.
-- **A budget of 800,000 units** instead of 1,200,000. Of the first 120 pools, 6 got plans that were over 3% slower, by up to 23%. With the larger budget, one did.
+- **A budget of 800,000 units** instead of 1,200,000. Of the first 120 pools, 6 got plans that were over 3% slower, by up to 23%. With the larger budget and other shares, one did.
 - **A wrong guess:** that the worst plans came from trying interleaved guesses before deeper ones. We changed that order, and they stayed as they were. Their best layouts were chains (`plan/chain.py`), which come last.
 
 ## What is left

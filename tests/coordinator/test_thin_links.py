@@ -129,7 +129,7 @@ def test_a_thin_host_in_any_place_is_named_and_left_out_until_it_is_well(hosts: 
         victim = run.layout.workers[place]
         run.set_links([victim], THIN, ways)
         run.train(5)
-        assert run.left_out == run.balancer.slow().keys() == {victim}
+        assert run.left_out == run.balancer.slow().keys() == {victim} and run.balancer.slow()[victim] <= 0.25
         run.train(seconds=40)
         run.set_links([victim], FAST)
         run.train(seconds=3 * _DEADLINE)

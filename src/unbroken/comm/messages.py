@@ -135,7 +135,7 @@ class ThinLink(msgspec.Struct, frozen=True, array_like=True):
     rate: float
     """Bytes a second, in its slower direction."""
     speed: float
-    """The share of its usual speed to which it held the run."""
+    """That rate as a share of what other hosts got in the same test."""
 
 
 class MeasuredCosts(msgspec.Struct, frozen=True, array_like=True):

@@ -88,8 +88,7 @@ class ThinLinks:
         self._may_survey, self._surveyed_at = True, -math.inf
         self._search_at, self._searched_at, self._wait = 0.0, -math.inf, _FIRST_WAIT
         self._stepped_at: deque[float] = deque(maxlen=3)
-        self._usual_step, self._busy_seconds, self._last_step_seconds = math.inf, 0.0, 0.0
-        self._hurried_at = -math.inf
+        self._usual_step, self._hurried_at = math.inf, -math.inf
 
     def of(self, worker: str) -> m.ThinLink | None:
         return self.thin.get(link_of(self._membership.live[worker].peer)) if self.thin else None
@@ -114,8 +113,6 @@ class ThinLinks:
         now, self._placed = self._membership.now, set(votes)
         self._held = {worker: held for worker, held in self._held.items() if now - held[0] < _RECENT_SECONDS}
         self._held |= {worker: (now, vote.held_flows) for worker, vote in votes.items() if vote.held_flows}
-        self._busy_seconds = max(vote.busy for vote in votes.values())
-        self._last_step_seconds = now - self._stepped_at[-1] if self._stepped_at else 0.0
         self._stepped_at.append(now)
         if len(self._stepped_at) == 3:
             first, second, _ = self._stepped_at
@@ -203,20 +200,13 @@ class ThinLinks:
         is_confirmed = record.is_in_doubt and is_thin != was_thin
         record.is_in_doubt = is_thin != was_thin and not is_confirmed
         if is_confirmed and is_thin:
-            self.thin[link] = m.ThinLink(link, rate, self._share_of_the_speed(shortfall))
+            self.thin[link] = m.ThinLink(link, rate, 1 / shortfall)
             self._search_at, self._wait = now, _FIRST_WAIT  # There may be more of them.
         elif is_confirmed:
             del self.thin[link]
             record.wait = min(2 * record.wait, _LONGEST_RETEST)
         elif is_thin and was_thin and not 1 / _STILL_THINNER < rate / self.thin[link].rate < _STILL_THINNER:
             self.thin[link] = m.ThinLink(link, rate, self.thin[link].speed)
-
-    def _share_of_the_speed(self, shortfall: float) -> float:
-        """For `ThinLink.speed`. Before the first step, only the test can tell."""
-        if not self._stepped_at:
-            return 1 / shortfall
-        seconds = max(self._last_step_seconds, self._membership.now - self._stepped_at[-1])
-        return self._busy_seconds / seconds if seconds > self._busy_seconds else 1.0
 
     def _due(self) -> list[str]:
         """The links that are in doubt, and the thin ones whose turn it is."""
