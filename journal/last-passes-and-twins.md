@@ -25,4 +25,15 @@ See [the bug](bugs/flip-in-an-update.md). The second update runs in the same wor
 
 ## Cost
 
-Not measured yet.
+Milliseconds for the median step, on an idle machine with 32 cores. The versions ran in turns: 4148adbd, and that with only these changes. The five jobs ran side by side on separate cores, with a checkpoint every 10 steps.
+The two machines were host names on that computer, so a real network is left out. Runs of one version differ by up to 25%, so only the last row shows a cost.
+
+| job | new work | before | after |
+|---|---|---|---|
+| llama-12 | none | 4,224, 3,716, 3,784 | 3,684, 3,741, 3,711 |
+| Its model on 4 workers in 4 stages, 8 micro-batches | twins | 5,199, 4,669, 4,151 | 4,752, 4,454, 4,589 |
+| A GPT of 8 blocks on two machines with 4 workers each | last passes | 677, 644, 591 | 638, 633, 616 |
+| That GPT on one worker, 8 micro-batches | twins | 1,472, 1,334, 1,183 | 1,402, 1,256, 1,241 |
+| One of 4 blocks on one worker, with one short micro-batch | twins | 113, 97, 95 | 119, 103, 111 |
+
+The last job's step takes 5 to 16% longer, since its update is a large part of it. We kept that, because a flip is likeliest to fall into the update just there. More micro-batches or a replica remove the cost.
