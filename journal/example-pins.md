@@ -53,4 +53,7 @@ With the first version, two workers on three cores of an overloaded machine had 
 | 1,024 examples, width 64, first epoch | 102 to 141 ms | 209 to 285 ms |
 | the same, later epochs | 83 to 116 ms | 91 to 113 ms |
 
+Later, with 16,384 pairs and the same method, a load took 15 to 24 µs without pins, 35 to 56 µs in the first epoch and 22 to 33 µs in the second. A shortcut for tuples was within that noise.
+The first epoch's excess is the test for a draw, which seeds three generators and reads their states twice. That and the hash are what stand in the way. Nobody has timed whole steps on an idle machine.
+
 So a job that does little else than load is up to twice as slow in its first epoch. In that epoch each decision also carries [15 bytes for each new pin](bugs/pins-swell-a-large-run-s-messages.md).

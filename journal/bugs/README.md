@@ -173,6 +173,8 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [An import takes a folder whose save crashed between two ranks](import-of-a-crashed-save.md) | fixed |
 | [Without working checkers, a faulty machine's NaN can skip a sound step](skip-without-working-checkers.md) | fixed |
 | [A layer can act on whether a file exists, or on a global that every layer may set](layer-acts-on-a-flag.md) | fixed |
+| [An import takes a copy of a crashed save, if the copy has lost its times](copy-of-a-crashed-save.md) | **open** |
+| [A layer can act on a global that is set by its own old value](global-that-guards-its-own-write.md) | **open** |
 | [A data set that depends on its past can pass the spot checks if its examples come from a server](served-examples-depend-on-the-past.md) | fixed |
 | [A data set that kept its dictionaries got no pins of examples](stored-examples-get-no-pins.md) | fixed |
 | [`reference` took an edit of a held-out example, and `run` blamed the job for one](edit-of-a-held-out-example.md) | fixed |

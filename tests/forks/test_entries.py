@@ -222,6 +222,18 @@ def test_a_save_that_has_crashed_over_an_earlier_one_is_refused(tmp_path: Path, 
     DcpReader(InitFrom(str(folder)))
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/copy-of-a-crashed-save.md")
+def test_a_crashed_save_is_refused_although_its_copy_has_new_times(tmp_path: Path) -> None:
+    *earlier, _ = save_in_two_files(loop := trained(), tmp_path / "latest")
+    loop.train(range(1))
+    *_, of_the_next = save_in_two_files(loop, tmp_path / "next")
+    (folder := tmp_path / "copy").mkdir()
+    for file in (of_the_next, *earlier):
+        shutil.copy(file, folder)
+    with pytest.raises(Refused):
+        DcpReader(InitFrom(str(folder)))
+
+
 def test_a_whole_save_may_be_copied_in_any_order(tmp_path: Path) -> None:
     files = save_in_two_files(trained(), tmp_path / "saved")
     for number, order in enumerate(permutations(files)):

@@ -271,6 +271,12 @@ def with_a_growing_table(h: Tensor) -> Tensor:
     return h * TABLE[: len(h)]
 
 
+def by_a_running_maximum(h: Tensor) -> Tensor:
+    if h.max() > 100 * STATE.damping:
+        STATE.damping = h.max().item()
+    return h / STATE.damping
+
+
 def with_a_scratch_value(h: Tensor) -> Tensor:
     STATE.damping = 1.0
     if h.max() > 100:
@@ -328,6 +334,7 @@ ACTING = {
 OTHERS = {
     "a flag file": of(by_a_flag_file),
     "a file by its name": of(by_a_folder_s_file),
+    "a running maximum": of(by_a_running_maximum, by_a_running_maximum),
     "a pattern": of(by_a_pattern),
     "an optional file": of(by_an_optional_file),
     "a cache on disk": of(with_a_cache_on_disk, with_a_cache_in_a_text),

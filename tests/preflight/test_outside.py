@@ -9,6 +9,7 @@ import torch
 
 from tests.jobs.outside import ACTING, SOUND, STATE, job
 from tests.support.harness import JOBS, sets, unbroken
+from tests.support.open_bugs import expect, open_bug
 from tests.support.preflight import outcomes
 from unbroken.numerics.model import empty_model
 from unbroken.preflight import definitions
@@ -30,6 +31,12 @@ def test_the_way_on_lets_it_train() -> None:
 
 def test_logs_caches_and_patient_loaders_are_not_refused() -> None:
     assert outcomes(JOB, {case: {"case": case} for case in SOUND}) == dict.fromkeys(SOUND, (0, ""))
+
+
+@open_bug("global-that-guards-its-own-write")
+def test_a_running_maximum_in_a_global_is_refused() -> None:
+    status, _ = outcomes(JOB, {"": {"case": "a running maximum"}})[""]
+    expect(status == 2, "it is accepted")
 
 
 def test_a_hook_that_guards_is_still_tried_for_a_threshold() -> None:
