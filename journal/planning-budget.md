@@ -25,6 +25,7 @@ The rows overlap.
 1. **The search is cheaper.** A swap only has to fit, which one check at the lowest limits tells. A stage's memory, a crossing and a holder's reusable bytes are cached. The plans that we compared stayed the same.
 2. **A budget** (`plan/budget.py`). Each piece of the search is charged a count that we fitted to its time. Each phase gets a share of what is left, and passes on what it does not use.
    A phase that has spent its share still goes on until it has a layout that fits, and a pool of unequal workers until one has replicas, if any guess has. Groups are always spread over racks.
+   Beyond 1,000 workers the budget grows with them. A fixed one had more than doubled the step of [the projection's](projection.md) 10,000 hosts.
    Work is charged whether or not a cache had the answer, so a plan depends only on its arguments.
 3. **Slices** (`coordinator/balancer/planning.py`). A plan that needs more than about 0.1 s raises `StillPlanning`, and the state machine asks again at each tick, as it does for the store's answer.
    The server makes the plan, and calls one turn of its own loop after every 5 ms of it. Steps are decided and workers evicted meanwhile.

@@ -12,6 +12,12 @@ T = TypeVar("T")
 
 FULL_WORK = 1_200_000
 SLICE_WORK = 5_000
+_MANY_WORKERS = 1000
+
+
+def scaled(work: float, workers: int) -> float:
+    """In a huge pool each guess takes long to place, so a fixed budget would last for too few."""
+    return work * max(workers / _MANY_WORKERS, 1)
 
 
 class Budget:

@@ -12,7 +12,7 @@ import numpy
 
 from unbroken.errors import Refused
 from unbroken.numerics.names import layer_name
-from unbroken.plan.budget import Budget
+from unbroken.plan.budget import FULL_WORK, Budget, scaled
 from unbroken.plan.candidate import CandidateGroup, CandidateLayout, WorkerSpec, racks_to_spread_over
 from unbroken.plan.cost_model import REMOTE_BYTES_PER_SECOND, CostModel
 from unbroken.plan.costs import Costs, quiesce_seconds
@@ -162,7 +162,7 @@ class Planner:
         With `keep_shape`, other numbers of stages or chunks are tried only if the previous ones no longer work.
         With `fewest_spares`, a worker gets a place if any can be found, even if the run is better off without it.
         """
-        budget = budget or Budget()
+        budget = budget or Budget(scaled(FULL_WORK, len(workers)))
         distinct: dict[frozenset[str], frozenset[str]] = {}  # Equal sets compare at once only if they are one object.
         racks = racks_to_spread_over({worker.id: (worker.site, worker.rack) for worker in workers})
         workers = [

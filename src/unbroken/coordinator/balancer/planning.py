@@ -10,7 +10,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import NamedTuple
 
-from unbroken.plan.budget import FULL_WORK, Budget
+from unbroken.plan.budget import FULL_WORK, Budget, scaled
 from unbroken.plan.candidate import WorkerSpec
 from unbroken.plan.layout import Layout
 from unbroken.plan.planner import Plan, Planner
@@ -36,6 +36,9 @@ class Request(NamedTuple):
     keep_shape: bool = False
     fewest_spares: bool = False
     work: float = FULL_WORK
+
+    def budget(self, after_slice: Callable[[], None]) -> Budget:
+        return Budget(scaled(self.work, len(self.workers)), after_slice)
 
     def solve(self, budget: Budget) -> Plan:
         return self.planner.plan(self.workers, self.previous, self.keep_shape, self.fewest_spares, budget)
@@ -68,7 +71,7 @@ class Planning:
                 self.pending = request
                 raise StillPlanning
 
-        budget = Budget(request.work, give_up_if_long)
+        budget = request.budget(give_up_if_long)
         return request.solve(budget)
 
     def _adapt_the_unused(self, request: Request) -> Plan | None:
@@ -94,7 +97,7 @@ class Planning:
                 raise _Cancelled
 
         with suppress(_Cancelled):
-            self._unused = request, request.solve(Budget(request.work, between_slices))
+            self._unused = request, request.solve(request.budget(between_slices))
             self._finished.append(self._unused)
             self.pending = None
 
