@@ -5,6 +5,7 @@ collector reads it, which covers every kind of container, slots and a closure's 
 """
 
 import gc
+from collections import OrderedDict
 from collections.abc import Iterable
 from operator import is_
 from typing import Any
@@ -16,6 +17,8 @@ try:
 except ImportError:  # The package was installed without a C compiler.
     kernel = None  # type: ignore[assignment]
 
+_TABLES = dict, OrderedDict, set
+
 
 def _contents(thing: Any, skipped: str) -> tuple[Any, ...]:
     kind = type(thing)
@@ -23,15 +26,18 @@ def _contents(thing: Any, skipped: str) -> tuple[Any, ...]:
         return () if issubclass(kind, type) else tuple(gc.get_referents(thing))
     if not dict.__len__(thing):
         return ()
-    items = [one for pair in list(dict.items(thing)) if pair[0] is not skipped for one in pair]
-    return tuple(items if kind is dict else items + gc.get_referents(thing))
+    table = dict.copy(thing) if kind is dict else dict(dict.items(thing))
+    table.pop(skipped, None)
+    return (*table, *table.values(), *(() if kind is dict else gc.get_referents(thing)))
 
 
 def _differing(things: list[Any], held: list[tuple[Any, ...]], stop: int, skipped: str, _: bytearray, /) -> list[int]:
     found = []
-    for number in range(stop):
-        now = _contents(things[number], skipped)
-        if len(now) != len(held[number]) or not all(map(is_, now, held[number])):
+    for number, thing, before in zip(range(stop), things, held, strict=False):
+        if not before and type(thing) in _TABLES and not thing:
+            continue
+        now = _contents(thing, skipped)
+        if len(now) != len(before) or not all(map(is_, now, before)):
             found.append(number)
     return found
 
