@@ -48,6 +48,7 @@ class Dispatcher:
         self.relays = Relays(address, candidacy.routes, candidacy.settings.fan_in, deadline)
         coordinator.rendezvous.had_relays = bool(candidacy.routes.relays)
         coordinator.rendezvous.had_turns = candidacy.routes.turns > 1
+        coordinator.side.expects_orphans = coordinator.mandate.regrouping.expects_orphans
         self._inherited_relays = candidacy.routes.relays if candidacy.routes.turns > 1 else ()
         if self._inherited_relays:
             coordinator.mandate.inherit_relays(self._inherited_relays)

@@ -51,6 +51,9 @@ class Regrouping:
                 self._orphans.add(pulse.host)
                 self._orphan_came_at = now
 
+    def expects_orphans(self, now: float) -> bool:
+        return now - self._orphan_came_at < _NEXT_ORPHAN * self._deadline
+
     def explains(self, since: float, now: float, count_silent_hosts: Callable[[], int]) -> bool:
         """Whether a worker that has been silent `since` then may be on its way to another relay, or from there to here.
 
@@ -59,7 +62,7 @@ class Regrouping:
         """
         if now - since > _LONGEST * self._deadline:
             return False
-        if now - self._orphan_came_at < _NEXT_ORPHAN * self._deadline:
+        if self.expects_orphans(now):
             return True
         relays = [
             relay for relay, (first, last) in self._listed.items() if first <= since < last + _RUNS * self._deadline

@@ -105,6 +105,8 @@ class Crowd(Script):
     """Two hosts without workers are there already, and the first has been elected."""
 
     _relayed_run = _Run
+    may_be_late = False
+    """For hard_faults.py: whether a late eviction is measured, and is no failure."""
 
     def __init__(
         self, hosts: int, seed: int = 0, speed: float = 1.0, workers: int = 1, fan_in: int = FAN_IN, quota: int = 1
