@@ -232,12 +232,14 @@ def test_so_it_does_if_a_script_makes_the_mount(tmp_path: Path, monkeypatch: pyt
         with pytest.raises(StoreError, match="check that the store is mounted"):
             mounts.refuse_a_bare_mount_point(str(directory), elsewhere)
     mounts.refuse_a_bare_mount_point(str(point), "localhost:2379,127.0.0.1:2380")
-    (point / "runs" / "logs").mkdir(parents=True)  # As a script would, before it starts the host.
     with pytest.raises(StoreError, match="check that the store is mounted"):
         mounts.refuse_a_bare_mount_point(str(point / "a"), f"{elsewhere},localhost:2379")
     monkeypatch.setattr(mounts, "_EXPORTS", exports := tmp_path / "etab")
     exports.write_text(f"{point}/runs\t*(rw)\n")
     mounts.refuse_a_bare_mount_point(str(point / "runs" / "a"), elsewhere)
+    (point / "chaos").mkdir()  # As `unbroken chaos` does, before it starts its hosts.
+    mounts.refuse_a_bare_mount_point(str(point), elsewhere)
+    (point / "chaos").rmdir()
     (point / ".not-a-mount").touch()
     mounts.refuse_a_bare_mount_point(str(point / "run"), elsewhere)
 

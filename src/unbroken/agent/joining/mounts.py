@@ -49,7 +49,7 @@ def refuse_a_bare_mount_point(directory: str, etcd: str) -> None:
         return
     with suppress(OSError):  # The store reports a path that cannot be read.
         folder = next(folder for folder in (path, *path.parents) if folder.exists())
-        if folder.stat().st_dev == _ROOT.stat().st_dev and not any(files for _, _, files in os.walk(folder)):
+        if folder.stat().st_dev == _ROOT.stat().st_dev and not any(folder.iterdir()):
             raise StoreError(
                 f"{folder} is an empty folder on this machine's own disk, and etcd is on the network: check that "
                 f"the store is mounted. To begin a run on this disk, first do `touch {folder / '.not-a-mount'}`."

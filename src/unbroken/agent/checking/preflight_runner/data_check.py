@@ -129,7 +129,7 @@ def refuse_unpinnable(file: JobFile, preflight: PreflightResult, store: Store, d
     recorded = InputCheck(store, None, lambda _: None)
 
     def try_loads() -> list[None]:
-        loaded = load_noting_inputs(file, preflight.older_run)
+        loaded = load_noting_inputs(file)
         job = with_fork_start(with_revision(loaded.job, preflight.revision), recorded.fork_start)
         DataCheck(recorded, loaded._replace(job=job), Samples(), math.inf, False, directory)
         return []
