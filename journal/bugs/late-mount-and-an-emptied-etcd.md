@@ -18,7 +18,8 @@ If etcd has no entry and the run is gone from those same mounts, no mount is lat
 
 A mount that a script makes is in no file. So a host whose etcd is not on loopback also waits if `--dir` would begin in an empty folder of its root file system, outside the folders for temporary files. Any file in that folder is the way on.
 A host that exports the folder over NFS has the store itself, and does not wait. At first every host with a member of etcd was excused in its place.
-We also tried to take a folder with only empty subfolders for empty. That refused `unbroken chaos`, as an independent tester found, and was taken back.
+We also tried to take a folder with only empty subfolders for empty. We took that back when an independent tester found that `unbroken chaos` was refused outside `/tmp`, but it was not the cause.
+Its hosts have networks of their own, and their folder really was empty. So it now begins its log first.
 A flag would have stayed on every host's line, and switched the check off for good. The wider rule, that no `join` begins a run on the root file system without a flag, refuses every cluster on one machine, which the manual has and our own tests are.
 
 **What remains.** A first host that has no note, whose mount is made by a script, and that reaches etcd on loopback or has other files in the mount point. It sees just what the first host of a new cluster sees, or of one that was given a backup, and both must train.

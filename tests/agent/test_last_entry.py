@@ -5,6 +5,7 @@ import shutil
 import socket
 from contextlib import nullcontext
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -14,6 +15,7 @@ from tests.support.launches import RUN, TOKEN, enter, host_of, register
 from tests.support.servers import EtcdCluster
 from unbroken.agent.joining import mounts
 from unbroken.agent.joining.last_entry import LastEntry, Memory
+from unbroken.chaos import experiment
 from unbroken.checkpoint import ledger
 from unbroken.checkpoint.ledger import Ledger
 from unbroken.checkpoint.ledger.changes import Launch
@@ -237,7 +239,7 @@ def test_so_it_does_if_a_script_makes_the_mount(tmp_path: Path, monkeypatch: pyt
     monkeypatch.setattr(mounts, "_EXPORTS", exports := tmp_path / "etab")
     exports.write_text(f"{point}/runs\t*(rw)\n")
     mounts.refuse_a_bare_mount_point(str(point / "runs" / "a"), elsewhere)
-    (point / "chaos").mkdir()  # As `unbroken chaos` does, before it starts its hosts.
+    (point / "chaos").mkdir()  # `unbroken chaos` begins its log there, before it starts its hosts.
     mounts.refuse_a_bare_mount_point(str(point), elsewhere)
     (point / "chaos").rmdir()
     (point / ".not-a-mount").touch()
@@ -326,3 +328,16 @@ def test_what_etcd_remembered_before_an_upgrade_counts_until_the_first_launch(
     (told := Memory(empty_etcd, TOKEN, "/run", name_in(refusal))).reserve(backup, RUN)
     told.record_launch(launch(backup, "first"))
     assert memory.check(backup) is None
+
+
+def test_chaos_leaves_its_hosts_no_empty_folder(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    """They would wait for a mount, since each has a network of its own."""
+
+    def start_fleet(*_: object) -> None:
+        raise InterruptedError(len(list(directory.rglob("*.jsonl"))))
+
+    directory = tmp_path / "run"
+    monkeypatch.setattr(experiment, "Fleet", start_fleet)
+    config = Mock(hosts=2, settings=Mock(directory=str(directory), deadline=5.0), seed=0, gap=1.0)
+    with pytest.raises(InterruptedError, match="1"):
+        experiment._train(config, [], False, print)
