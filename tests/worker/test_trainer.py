@@ -294,7 +294,7 @@ def test_a_dropped_state_s_copy_can_be_loaded_for_a_stop(trainer: Trainer) -> No
     trainer.perform(Apply(seq, m.Decision(seq, result, 0.0)))
     dropped = trainer.perform(Stop(m.SequenceNumber(2, 0), discard=True))
     assert not dropped.state_hashes.digests and dropped.ahead == after_one_step()
-    regained = trainer.perform(Undo(m.SequenceNumber(3, 0), 2))
+    regained = trainer.perform(Undo(m.SequenceNumber(3, 0), 2, regains=True))
     assert (regained.state_hashes, regained.ahead, regained.problem) == (after_one_step(), None, None)
 
 

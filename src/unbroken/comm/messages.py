@@ -325,7 +325,9 @@ class Quiesce(_Message, frozen=True, omit_defaults=True):
     """Starts a checkpoint that needs no layout. By layer state, who shares its writing."""
     blame: BlameRecord = BlameRecord()
     undo: int = 0
-    """If not 0, a worker that has a copy of the state before this step's update loads that."""
+    """If not 0, a worker that has made this step's update goes back to its copy of the state before."""
+    regains: bool = False
+    """With `undo`, for a stop: a worker also loads that state if it has it as `Inventory.ahead`."""
     forecast: "Assign | None" = None
     """A promise that the next command is this `Assign`, but with the hashes, or else another `Quiesce`.
 

@@ -401,7 +401,11 @@ class CommitProtocol:
     # Quiesce: stop, and find the state to continue from.
 
     def quiesce(
-        self, writers: dict[str, tuple[str, ...]] | None = None, undo: int = 0, forecast: m.Assign | None = None
+        self,
+        writers: dict[str, tuple[str, ...]] | None = None,
+        undo: int = 0,
+        forecast: m.Assign | None = None,
+        regains: bool = False,
     ) -> None:
         """Starts the next generation. `Quiesce` describes the arguments."""
         self.round.members |= self.admission.admit(self.round.members, self.state.step)
@@ -415,6 +419,7 @@ class CommitProtocol:
             writers=writers or {},
             blame=self.recovery.blame.record(self.out.wall),
             undo=undo,
+            regains=regains,
             forecast=forecast,
         )
         self.round.start(command, Phase.QUIESCING)
@@ -452,7 +457,7 @@ class CommitProtocol:
         if not self.referee.accepts_quiesce(self._dissenters(agreement), to_judge, self.state):
             self.quiesce()
         elif self.stop.is_asked and self.stop.ends_training() and (step := self.referee.step_to_regain(held)):
-            self.quiesce(undo=step + 1)
+            self.quiesce(undo=step + 1, regains=True)
         elif held and unconfirmed:
             self._give_up(held, unconfirmed)
         elif held is None and (step := self.referee.half_undone(self.state)):

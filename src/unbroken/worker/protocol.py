@@ -29,9 +29,11 @@ class Apply(Task):
 
 @dataclass(frozen=True, eq=False)
 class Undo(Task):
-    """Go back to the state from before the update of `step`, if the worker has a copy of it."""
+    """Go back to the state from before the update of `step`, if that was the last and the worker has a copy."""
 
     step: int
+    regains: bool = False
+    """As in `Quiesce`."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -368,7 +370,7 @@ class WorkerProtocol:
                 saved = wrote and seq.generation == previous.generation + 1 and self._saved == self._state_hashes.step
                 own = {name: workers for name, workers in command.writers.items() if self._peer.id in workers}
                 snapshot = [SnapshotWithoutLayout(seq, (), own)] if own and not discard else []
-                undo = [Undo(seq, command.undo)] if command.undo and not discard else []
+                undo = [Undo(seq, command.undo, command.regains)] if command.undo and not discard else []
                 return [*self._apply(command.decisions), *undo, *snapshot, Stop(seq, discard, saved)]
             case m.Assign():
                 self._prepared, self.layout, self._departed = None, command.layout, ()

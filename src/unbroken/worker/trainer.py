@@ -160,7 +160,7 @@ class Trainer:
                 self._apply(task.decision)
             case Undo() if task.step == self.replica.state_hashes.step:
                 self._undo()
-            case Undo():
+            case Undo(regains=True):
                 self._regain(task.step - 1)
             case SnapshotWithoutLayout():
                 self._snapshot_without_layout(task)
