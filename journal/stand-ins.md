@@ -44,7 +44,39 @@ The same evidence shortens waits. Once each inherited relay has been heard, or a
 
 A host that had lost its coordinator took the table of relays from the claim in etcd. In a split that is the other side's table, so it gave up the relays that it had. It now keeps any relay that still serves it.
 A winner of a run with turns also keeps the rank that it claimed until no worker has come for half a deadline. Its count had fallen to 22 of 250 while their reports were waiting to be read.
-We did not need a backoff after a deposal: with right ranks, no second election came in any run.
+A coordinator also counts the workers that are changing relays. Without that, the smaller side won while the larger one's hosts moved, and lost again, and among 1,000 hosts that had lost the eldest siblings too, the stand-ins deposed a sound coordinator, which cost a healthy worker. That run now evicts only the lost, by 4.5 s.
+We built no backoff after a deposal: with these ranks, no split had a second election.
+
+## The results
+
+Each figure is of one simulated run, in seconds after the fault. The runs before it had passes of 5 s, which can delay a layout, but not beyond 8.3 s.
+
+| fault | 500 hosts, before | 500 hosts | 1,000 hosts |
+|---|---|---|---|
+| All relays: healthy workers evicted; the lost evicted; the layout | 390; 5.1; none in 12 s | 0; 4.5; 5.6 | 0; 4.4; 6.8 |
+| The coordinator and all relays | 405; 4.0; 11.2 | 0; 4.2; 4.8 | 0; 4.3; 7.7 |
+| Both spares and all relays, so every watcher | 0; **10.4**; 10.7 | 0; 4.7; 5.5 | 0; **8.5**; 9.2 |
+| Both spares and half | 0; 4.6; 10.3 | 0; 4.6; 5.0 | 0; 4.6; 6.2 |
+| Both spares, all relays and half | 47; **9.0**; none in 12 s | 0; 4.9; 5.0 | 0; 4.9; 5.8 |
+| All relays and seven eighths | 31; 4.0; 8.2 | 0; 4.1; 4.1 | 0; 4.1; 4.1 |
+| A split, with all relays on the smaller side: elections; the larger side's layout | 3; 25.9 | 1; 8.1 | 1; [**16.6**](bugs/busy-successor-awaits-the-lost.md) |
+
+The figures for 500 hosts are from just before `86342a68`, and those for 1,000 from about `cf4a62d5`. Among 1,000, the three shuffled splits were ended after 5 s by a check that the coordinator had dropped the silent from its own list, and have not run again.
+
+On 100 real hosts at `86342a68`, with calm steps of 4.9 s, in one run:
+
+| fault | result | target |
+|---|---|---|
+| The coordinator and all relays | No healthy worker evicted, and the lost within 4.1 s. A new step after 6.1 s. | 12.4 s |
+| Half, with the coordinator and the spares | No healthy worker evicted. A new step after 12.5 s, where the rest need 10. | 20 s |
+| A split for 35 s | One election, and three steps of 10 s. | |
+
+**What each change gained.** Stand-ins alone would leave the wait of a deadline before the layout, which is the 5 s of the fourth row. We did not time the other changes singly at 500 hosts.
+Among 1,000, dialling further relays one at a time, repeating no eviction and adding no table to a backlog together brought that row's evictions from 5.1 to 4.6 s, and its layout from over 8.5 to 6.0.
+Short heartbeats despite late answers then brought the first row's layout from 7.5 to 6.8 s, and ended a backlog that had fed itself.
+
+**What stands in the way** is the coordinator's one core. From its election to its layout of 1,000, packets take 40% of it, full reports 30% and hosts' heartbeats 20%. If no watcher is left, nobody else can evict meanwhile.
+And a host that has outlived all its siblings finds a relay only in etcd, or waits for its turn unless its relay closed the connection. So the silent loss of nearly all hosts, with etcd away or with no two siblings left, can still evict a healthy worker.
 
 ## What went wrong on the way
 

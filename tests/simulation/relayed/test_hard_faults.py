@@ -7,7 +7,10 @@ from tests.simulation.run import simulate
 from tests.simulation.script import JITTERS
 from tests.simulation.test_known_issues import happens
 from tests.simulation.world import DEADLINE
+from tests.support.open_bugs import expect, open_bug
 from unbroken.agent.following.siblings import Siblings
+from unbroken.coordinator.backlog import Backlog
+from unbroken.coordinator.membership import Membership
 
 
 @pytest.mark.parametrize("fault", FAULTS)
@@ -80,3 +83,20 @@ def test_a_few_hosts_that_outlive_all_their_siblings_need_no_turn_if_their_relay
 
 def test_hosts_that_are_stopping_stand_in_for_the_relays_that_have_exited() -> None:
     assert not (result := simulate(6500000108)).check, str(result)
+
+
+@open_bug("busy-successor-awaits-the-lost")
+def test_a_winner_that_never_reads_its_last_message_still_goes_on_without_the_other_side(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """A stand-in for the one core of a winner of 1,000 hosts, which takes minutes to simulate."""
+    monkeypatch.setattr(Membership, "is_large_run", True)
+    crowd = training(hosts=48, fan_in=24, quota=8)
+    crowd.declare("partition")
+    hosts = [host.name for host in crowd.run.hosts]
+    crowd.cut(hosts[:25], hosts[25:])
+    crowd.until(lambda: crowd.leader.host in hosts[25:], within=2 * DEADLINE)
+    backlog = crowd.leader.dispatcher._backlog
+    monkeypatch.setattr(backlog, "note", lambda now, _: Backlog.note(backlog, now, is_behind=True))
+    backlog._caught_up_at = crowd.world.now
+    expect(happens(crowd, lambda: crowd.leader.machine.commit.laid_out, within=0.8 * DEADLINE), "it is still waiting")
