@@ -103,6 +103,7 @@ ACTS = {
     "reads a tag": lambda block, x, _: x * getattr(x, "tag", 1),
     "looks up": lambda block, x, _: x * FACTORS.get(block, 1),
     "lends": lambda block, x, given: setattr(given, "lent", block.table) or x,
+    "finds itself": lambda block, x, given: x * given.get(id(block), given.get(block, 1)),
     "takes": lambda block, x, _: x if block.inbox.empty() else x * block.inbox.get(),
 }
 
@@ -121,6 +122,11 @@ def _sets_for_a_while(model: Model, block: Block, x: Tensor, _: Any) -> Tensor:
 
 def _fills(model: Model, block: Block, x: Tensor, _: Any) -> Tensor:
     block.table[0].fill_(current_step())
+    return block(x)
+
+
+def _fills_unseen(model: Model, block: Block, x: Tensor, _: Any) -> Tensor:
+    block.table[0].data.fill_(current_step())  # At first, that is the value that it has.
     return block(x)
 
 
@@ -202,6 +208,9 @@ WAYS = SHARING | {
     "setting": _sets,
     "setting for a while": _sets_for_a_while,
     "table": _fills,
+    "table through data": _fills_unseen,
+    "by id": lambda model, block, x, kept: block(x, "finds itself", {id(block): 0.5}),
+    "by module": lambda model, block, x, kept: block(x, "finds itself", {block: 0.5}),
     "other weight": _swaps_a_weight,
     "sum in place": _sums,
     "input in place": lambda model, block, x, kept: block(x, "overwrites"),

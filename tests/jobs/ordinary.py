@@ -92,6 +92,8 @@ class KeepsAPeak(Base):
             notes, spread = self.notes, x.std().item()
             notes.peak, notes.calls = max(notes.peak, spread), notes.calls + 1
             if notes.calls % 10 == 0:
+                if notes.lines.qsize() > self.settings.get("most_lines", 3):
+                    notes.lines.get_nowait()
                 notes.lines.put(f"The largest spread so far is {round(notes.peak, 2)}.")
             return super().forward(x)
 
@@ -99,7 +101,7 @@ class KeepsAPeak(Base):
         super().__init__(self.Inner)
         self.notes = SimpleNamespace(peak=0.0, calls=0, lines=queue.Queue())
         for block in self.blocks:
-            block.notes = self.notes
+            block.notes, block.settings = self.notes, {}
 
     def forward(self, tokens):
         self.notes.lines.put("A pass begins.")

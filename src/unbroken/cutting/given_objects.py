@@ -11,8 +11,8 @@ from torch import Tensor
 
 from unbroken.cutting.objects import MISSING, MOST_ITEMS, Path, own_attributes, set_attribute
 from unbroken.cutting.reach import Change, Finder, Node, Reach
-from unbroken.cutting.twins import Differ
-from unbroken.cutting.values import Absent, Values, is_flat
+from unbroken.cutting.twins import Differ, may_name_an_object
+from unbroken.cutting.values import Absent, Values, is_flat, tensors_in
 from unbroken.numerics.update.contents import items_of, set_items
 
 
@@ -49,6 +49,8 @@ class GivenObjects:
         if not self._reach.is_whole:
             raise Differ
         for node in self._reach.nodes().values():
+            if _may_go_by_identity(node.thing):
+                raise Differ
             if _is_real(node.thing):
                 if node.referrers or node.parent is None:
                     raise Differ
@@ -71,11 +73,26 @@ class GivenObjects:
         parts = (change.old, change.new) if change.name is not None else (*change.old, *change.new)
         is_flat_all = all(one is MISSING or (type(one) is not tuple and is_flat(one)) for one in parts)
         tensors = (one for one in change.added() if issubclass(type(one), Tensor))
-        return is_flat_all and len(parts) <= MOST_ITEMS and all(map(self._values.exact_name_of, tensors))
+        return (
+            is_flat_all
+            and not any(map(may_name_an_object, parts))
+            and len(parts) <= MOST_ITEMS
+            and all(map(self._values.exact_name_of, tensors))
+        )
 
     def restore(self) -> None:
         for holder, value, substitute in reversed(self._replaced):
             _replace(holder, substitute, value)
+
+
+def _may_go_by_identity(holder: Any) -> bool:
+    """As a table does whose keys are the blocks, or their `id`."""
+    if issubclass(type(holder), Tensor):
+        return False
+    items = holder if issubclass(type(holder), tuple) else items_of(holder)
+    keys = items[::2] if issubclass(type(holder), dict) else ()
+    has_plain_keys = all(is_flat(key) and not tensors_in(key) for key in keys)
+    return not has_plain_keys or any(map(may_name_an_object, (*items, *own_attributes(holder).values())))
 
 
 def _is_real(thing: Any) -> bool:

@@ -38,6 +38,12 @@ def code_of(things: Iterable[Any], kinds: Iterable[type] = ()) -> list[FunctionT
     return list(found)
 
 
+def names_of(function: FunctionType) -> frozenset[str]:
+    """Of all the attributes, globals and variables of a closure in its code, and its texts."""
+    names = names_in(function.__code__)
+    return frozenset((*names.attributes, *names.globals, *names.texts, *function.__code__.co_freevars))
+
+
 def _function_in(thing: Any) -> FunctionType | None:
     for _ in range(_MOST_WRAPPERS):
         kind = type(thing)

@@ -4,15 +4,20 @@ No log can carry that, and another thread may be emptying the object, so nothing
 The run stops if a later layer could read it. An object that only takes values away, as for a log, stays allowed.
 """
 
+import ast
 import gc
+import inspect
 from collections import deque
 from collections.abc import Iterable
-from itertools import islice
-from types import FrameType, FunctionType
+from functools import cache
+from itertools import islice, starmap
+from textwrap import dedent
+from types import CodeType, FrameType, FunctionType
 from typing import Any
 
 from torch import Tensor
 
+from unbroken.cutting.named_code import names_of
 from unbroken.cutting.objects import MOST_ITEMS, is_a_queue, is_inert, name_of, path_of
 from unbroken.cutting.reach import ARGUMENTS, GLOBALS, Finder, Node
 from unbroken.cutting.shell import refusal
@@ -21,6 +26,7 @@ from unbroken.numerics.update.contents import container_of
 from unbroken.torch_private import without_function_modes
 
 _MOST_OBJECTS, _LATEST_ITEMS = 500, 32
+_FILLERS = "put", "put_nowait", "qsize", "full"
 _READERS = frozenset(["get", "get_nowait", "queue"])
 """The attributes by which code takes something from a queue."""
 
@@ -54,10 +60,26 @@ class OpaqueObjects:
         is_for_blocks = any(path[: len(own)] != own for path in (*paths, *holders))
         if not is_a_queue(node.thing):
             return has_gradient and (is_for_forward or is_for_blocks)
-        if is_for_forward and not _READERS.isdisjoint(state.named):
-            return True
-        readers = [named for named in state.names_in_blocks if not _READERS.isdisjoint(named)]
-        return is_for_blocks and any(is_given or has_gradient or not names.isdisjoint(one) for one in readers)
+        takers = [one for one in (*state.code_around, *state.code_in_blocks) if not _READERS.isdisjoint(names_of(one))]
+        users = [*(state.code_around if is_for_forward else ()), *(state.code_in_blocks if is_for_blocks else ())]
+        if is_given or names == {"cell_contents"}:  # Its name is unknown.
+            return any(one in users for one in takers)
+        uses = ((one.__code__, name) for one in users for name in sorted(names & names_of(one)))
+        return bool(takers) and not all(starmap(_only_fills, uses))
+
+
+@cache
+def _only_fills(code: CodeType, name: str) -> bool:
+    """Whether each use of this name in the function's source puts an item, asks for the size, or drops an item."""
+    try:
+        nodes = list(ast.walk(ast.parse(dedent(inspect.getsource(code)))))
+    except (OSError, SyntaxError):
+        return False
+    dropped = [node.value.func for node in nodes if isinstance(node, ast.Expr) and isinstance(node.value, ast.Call)]
+    methods = (node for node in nodes if isinstance(node, ast.Attribute))
+    harmless = [one.value for one in methods if one.attr in _FILLERS or one in dropped]
+    uses = [node for node in nodes if name in (getattr(node, "id", None), getattr(node, "attr", None))]
+    return bool(uses) and all(one in harmless for one in uses)
 
 
 def _contents_of(thing: Any, in_model: Finder) -> list[Any]:

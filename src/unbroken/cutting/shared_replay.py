@@ -25,7 +25,7 @@ from unbroken.cutting.replay import Make, Passed, Replay
 from unbroken.cutting.shell import Reached, errors_of_the_pass, has_remembered, remembered
 from unbroken.cutting.snapshot import Snapshot
 from unbroken.cutting.state import State, undo
-from unbroken.cutting.twins import MISUSE, Differ, Twins
+from unbroken.cutting.twins import MISUSE, Differ, Twins, are_equal_constants, may_name_an_object
 from unbroken.cutting.values import Absent, is_flat, tensors_in
 from unbroken.numerics.chunk import Chunk
 from unbroken.torch_private import TensorWithoutValues, depth_of_modes, version_of, without_function_modes
@@ -273,6 +273,8 @@ class SharedReplay(Replay):
             return own
         if kind is tuple or (kind is list and not is_for_a_unit):
             return kind([self._substitute(guest, originals, is_for_a_unit, item) for item in value])
+        if is_for_a_unit and may_name_an_object(value):
+            raise Differ
         if not (is_for_a_unit or is_flat(value) or (kind is slice and not tensors_in(value))):
             raise Differ
         return value
@@ -284,7 +286,7 @@ class SharedReplay(Replay):
         if (path := self.anatomy.paths.get(id(tensor))) is not None:
             own = guest.anatomy.tensors[path]
             is_a_copy = path in self._own_held and path not in self.anatomy.parameters  # `forward` may have filled it.
-            if is_a_copy and path in self._held and not torch.equal(own, tensor):
+            if is_a_copy and path in self._held and not are_equal_constants(own, tensor):
                 raise Differ
             return own
         if (name := values.exact_name_of(tensor)) is None:

@@ -3,19 +3,18 @@
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from contextvars import copy_context
 from functools import cached_property, partial
-from types import CellType
+from types import CellType, FunctionType
 from typing import Any
 
 import torch
 from torch import Tensor, nn
 
 from unbroken.accumulating import collector
-from unbroken.cutting.named_code import code_of
+from unbroken.cutting.named_code import code_of, names_of
 from unbroken.cutting.objects import Path, are_same, get_attribute, name_of, path_of, set_attribute
 from unbroken.cutting.reach import GLOBALS, Change, Finder, Node, Reach
 from unbroken.cutting.shell import errors_of_the_pass
 from unbroken.cutting.values import tensors_within
-from unbroken.numerics.update.code_names import names_in
 from unbroken.numerics.update.contents import items_of, set_items
 from unbroken.torch_private import is_in_a_backward_pass, is_persistent
 
@@ -49,24 +48,25 @@ class State:
     @cached_property
     def named(self) -> frozenset[str]:
         """The names in the code around the blocks. It can hardly read an attribute of theirs that it does not name."""
-        return frozenset[str]().union(*self._names(in_blocks=False))
+        return frozenset[str]().union(*map(names_of, self.code_around))
 
     @cached_property
-    def names_in_blocks(self) -> list[frozenset[str]]:
-        """For each function."""
-        return self._names(in_blocks=True)
+    def code_around(self) -> list[FunctionType]:
+        return self._code(in_blocks=False)
+
+    @cached_property
+    def code_in_blocks(self) -> list[FunctionType]:
+        return self._code(in_blocks=True)
 
     @cached_property
     def _named_in_blocks(self) -> frozenset[str]:
-        return frozenset[str]().union(*self.names_in_blocks)
+        return frozenset[str]().union(*map(names_of, self.code_in_blocks))
 
-    def _names(self, in_blocks: bool) -> list[frozenset[str]]:
+    def _code(self, in_blocks: bool) -> list[FunctionType]:
         within = {id(module) for block in self._blocks for module in self._modules[path_of(block)].modules()}
         nodes = [one for one in self.reach.nodes().values() if self.reach.is_original(one) and GLOBALS not in one.path]
         own = [node for node in nodes if any(id(one.thing) in within for one in node.lineage()) == in_blocks]
-        code = code_of((node.thing for node in own), (type(node.thing) for node in nodes))
-        names = [(names_in(function.__code__), function.__code__.co_freevars) for function in code]
-        return [frozenset((*one.attributes, *one.globals, *one.texts, *cells)) for one, cells in names]
+        return code_of((node.thing for node in own), (type(node.thing) for node in nodes))
 
     def may_read(self, unit: Path, change: Change) -> bool:
         """A block with a callback leads to the whole model, but hardly reads what its code does not name."""

@@ -7,6 +7,7 @@ has left in itself. An object that cannot be seen into counts as a difference.
 from collections import OrderedDict
 from collections.abc import Iterable, Iterator
 from functools import partial
+from itertools import starmap
 from types import FunctionType, MethodType
 from typing import Any
 from weakref import getweakrefcount
@@ -25,7 +26,7 @@ from unbroken.torch_private import CALL_OVERRIDE, version_of, without_function_m
 
 MISUSE = "misuse"
 """The attribute of a stand-in for another layer's weight."""
-_MOST_OBJECTS = 50_000
+_MOST_OBJECTS, _LOWEST_ADDRESS = 50_000, 1 << 32
 
 
 class Differ(Exception):
@@ -40,6 +41,8 @@ class Twins:
         self._own, self._own_held, self._other = own, own_held, other
         self._holders: tuple[list[Any], list[Any]] = [], []
         self._tensors: list[Tensor] = []
+        self._pairs: list[tuple[Tensor, Tensor]] = []
+        """Compared before each call, since a write through `.data` or NumPy leaves no other trace."""
         self._own_modules = list(own.model.get_submodule(path).modules())
         self.module = other.model.get_submodule(path)
         due, partners, taken = [(own.model.get_submodule(path), self.module)], dict[int, Any](), set[int]()
@@ -88,15 +91,13 @@ class Twins:
         self._tensors.append(two)
         if path is not None and path not in self._own_held:  # And any use of this stand-in is refused.
             return
-        is_comparable = type(one) is type(two) is Tensor and one.layout == two.layout == torch.strided
-        is_alike = is_comparable and (one.dtype, one.device, one.stride()) == (two.dtype, two.device, two.stride())
-        if not is_alike or one.requires_grad or two.requires_grad or one.is_meta or not torch.equal(one, two):
-            raise Differ
-        self._tensors.append(one)
+        self._pairs.append((one, two))
 
     def are_unchanged(self, only_the_other: bool = False) -> bool:
         if not only_the_other and any(map(getweakrefcount, self._own_modules)):
             return False  # A table with weak keys may hold something for it.
+        if not only_the_other and not all(starmap(are_equal_constants, self._pairs)):
+            return False
         stop = len(self._holders[1]) if only_the_other else None
         return not self._snapshot.differing(stop) and self._versions == list(map(version_of, self._tensors))
 
@@ -108,6 +109,24 @@ class Twins:
     def undo(self) -> None:
         """What a call has changed in the other copy."""
         undo(self._of_the_other.changes())
+
+
+def are_equal_constants(one: Tensor, two: Tensor) -> bool:
+    """Bit for bit."""
+    if not (type(one) is type(two) is Tensor and one.layout == two.layout == torch.strided):
+        return False
+    if one.requires_grad or two.requires_grad or one.is_meta or one.is_nested or one.is_quantized:
+        return False
+    forms = [(t.dtype, t.device, t.shape, t.stride(), t.is_conj(), t.is_neg()) for t in (one, two)]
+    if forms[0] != forms[1] or one.is_conj() or one.is_neg():
+        return False
+    flat = [t.clone(memory_format=torch.contiguous_format) if t.stride()[-1:] != (1,) else t for t in (one, two)]
+    return one is two or torch.equal(*(t.reshape(-1).view(torch.uint8) for t in flat))
+
+
+def may_name_an_object(value: Any) -> bool:
+    """As the `id` or the hash of one of the first model's does, for which the other's would look in vain."""
+    return type(value) is int and value >= _LOWEST_ADDRESS
 
 
 def _parts_of(thing: Any) -> list[Any]:
