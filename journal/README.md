@@ -250,6 +250,7 @@ The [known issues](../README.md#known-issues) list each open bug. This is what t
 | [The cut is compared with the untouched module](untouched-module.md) | 0.5 s at the start for a tiny GPT, and 5 to 12 s for a Llama of 35 million weights on four busy cores. A model that is not on `meta` must call `init_weights` itself. | `CausalLM` is compared with `from_pretrained` only in the tests. Packing is refused for the 57 types that leak in transformers, and added tokens for four types. Under a root in eval mode, a mode that a library has set is undone in silence. The search of the call stack stays, for stored runs. |
 | [A cut module's state is compared in every pass](state-not-bytecode.md) | **A step takes 1.35 to 1.40 times as long as with a cut by hand,** at width 128, where it took 0.92 to 1.03. The target is 1.05. | The fuzzer ran 800 modules, where the target is 2,000. None was wrong in silence, and 600 of the 605 that keep the contract trained. Compare only what a call leads to. At one point 42 of transformers' types, mostly mixtures of experts, were refused as a `model`. Nobody has counted again, or at 0.4.0. |
 | [`after_step` is sealed](sealed-after-step.md), and [a skip needs a second machine](bugs/skip-needed-a-new-layout.md) | 0.6 ms a step for each router. | A faulty machine that leaves within 32 steps, an update without a witness and a lost finding each have an attempt left, which nobody has made. |
+| [A plan has a budget](planning-budget.md), and [thin links are tested](thin-links.md) | Of 1,074 random plans, 8 are over 3% slower, some several times. | The hardest plans take 2 to 3 s, where the target is 1, though the loop goes on. `usable` can hold it for 2.5 s with 500 lumpy layers. Thin links have not run on real machines, or through relays. |
 | [An order owes a step](what-an-order-owes.md), and [shown steps bind a resume](steps-that-were-shown.md) | More exits with 1. | A missing mount passes if etcd is on loopback, or the folder has files. Orders have not run with hundreds of hosts. |
 | [One table of the model's state](one-table.md) | A fork on other data needs `--sources new`, and some imports a flag. | [The store is unsigned.](bugs/store-is-unsigned.md) A distributed checkpoint that crashed between two ranks passes if a copy has lost its times. |
 | [Optional work ends no worker](optional-work.md), and every worker copies its whole state | [Within the noise](earlier-state.md), which was over the allowed 3%. Wide groups were not timed. | Hosts and coordinators still die if they cannot start some threads. One of 33 freezes ended with a SIGKILL of unknown origin, and passed later. |

@@ -34,6 +34,24 @@ Two rules keep a changing pool from starting its plan anew for ever. If workers 
 
 Once the layers have been timed, one search gets ten times the budget. Nobody waits for it, and it is dropped if a worker comes or goes. It makes up for what the budget has cut from the first plan, at the price of one change of layout.
 
+## Results
+
+On an idle machine with 32 cores, we ran `d14d9341` and this design alternately, three times each. The table has the seconds of a core for about 90 plans of 30 pools. The runs of real hosts below went on beside them, on other cores.
+
+| workers | the mean before | and after | the longest before | and after |
+|---|---|---|---|---|
+| 64 | 0.72, 0.63, 0.66 | 0.41, 0.39, 0.40 | 5.1, 4.2, 4.6 | 2.1, 1.8, 2.4 |
+| 512 | 0.90, 0.77, 0.79 | 0.43, 0.36, 0.34 | 11.5, 10.2, 11.3 | 2.5, 2.6, 2.9 |
+| 1,000 | 0.69, 0.60, 0.62 | 0.44, 0.40, 0.47 | 14.9, 13.1, 14.5 | 2.1, 2.0, 2.4 |
+
+**So the usual plan is well within 1 s, but the hardest miss that target by two to three times on that machine.** We had fitted the budget on cores that took half as long for the old code's longest plan of 512.
+`FULL_WORK` sets the time directly, and a smaller one costs worse layouts, as the last section but one shows. Since the loop no longer waits, we kept it.
+
+The tester's 16 hosts made 0, 6 and 0 steps in their first 30 s before. Now they made 31 under one coordinator, with the reference's bits, and `verify` passed.
+That is one run: the other two were cut off by our time limit before they printed anything, presumably in the reference's computation, which the first had only just finished.
+
+What each change gained, in single runs on a busy machine: the cheaper search alone took the three hardest pools from 20, 8.6 and 8.7 s to 7.3, 2.1 and 1.4 s under the profiler, with the same plans. The budget then bounds the rest. Slices save no time.
+
 ## What the budget costs
 
 Each of 360 random pools got a first plan, a search from that plan, and a plan after the loss of a host. Every pool that had a layout before has one now, and none lost its replicas or its second rack.

@@ -31,6 +31,28 @@ A healthy run has suspects too, since delayed acknowledgements make a chatty con
 | Time the filler in Python | A worker that waits for a core or the GIL would look like a thin link. |
 | Compare with a remembered rate | If all links become thin at once, the first hosts to be tested would be blamed. |
 
+## Results
+
+The tester's six hosts, on an idle machine with 32 cores, alternately with `d14d9341`. Every run had the reference's bits, and passed `verify`.
+
+| | `d14d9341` | now |
+|---|---|---|
+| slow steps | all | one, of 6.9, 6.7 and 7.2 s |
+| a step after that, in seconds | 5.64, 6.35, 5.80 | 0.94, 0.95, 0.93 |
+| a step once the host is stopped | 0.90, 0.86, 0.87 | 0.91, 0.89, 0.91 |
+| the ratio, where the target is 1.1 | 6.3, 7.4, 6.7 | 1.04, 1.07, 1.03 |
+| a step before the fault | 0.82, 0.64, 0.64 | 0.65, 0.65, 0.65 |
+
+With votes alone there were two slow steps. The reports of stuck transfers took off the second.
+
+We also ran each of these once with real processes, on a busy machine, always with the reference's bits. Only the thin hosts were named and left out, and they were back 4 to 11 s after their links were mended.
+
+- Thin only towards the host, or only from it. Thin from the start. A failover while the host is left out.
+- One of four hosts, in groups of two. Two of six, and four of six.
+- The coordinator's host, with two workers, at 20 Mbit/s behind a queue of a second. A host at 1 Mbit/s.
+
+With all six links thin, nobody was named. Runs of 200 and 1,000 hosts were tried only on a model of the network (`tests/coordinator/test_thin_links.py`), and none through relays.
+
 ## What is left
 
 - A verdict needs three hosts in one site. With two, nobody can tell which end is thin.
@@ -38,4 +60,4 @@ A healthy run has suspects too, since delayed acknowledgements make a chatty con
 - If most hosts are thin, a survey of six hosts must contain two sound ones. Otherwise they are found by chance, which can take minutes.
 - A link that loses most packets can look like a cut before it has been tested. Once, at 1 Mbit/s with a short queue, its healthy peer was evicted for ten seconds. A failed test now breaks such a tie, but only if it comes first.
 
-**Deleted:** nothing. This design adds about 600 lines.
+**Deleted:** nothing. This design adds about 750 lines.
