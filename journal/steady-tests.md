@@ -88,8 +88,19 @@ All were on one machine of 32 cores, while other work kept it busy, unless a row
 | bda01376 | all, with nothing else running, and ended early | One [fault test failed](bugs/woken-host-once-did-not-rejoin.md). |
 | 1836fba4 | all, ended early | One of the two plain PyTorch ranks that write a checkpoint for `test_dcp.py` aborted, probably in Gloo's teardown. They now leave after a barrier. |
 | 4148adbd | all, twice, with nothing else running | Passed, in 25 minutes here and on the CI server. Of the shuffled orders, 503522 passed but for one test of the docs, 640217's quick tests passed, and 861211's simulation was ended at 72% without a failure. |
+| 55918ffd | all, at a load of about 100 | 16 of 9,360 failed, in 28 minutes. 15 came from new changes. One was by chance: [an empty worker had grown](#an-empty-workers-size) to its test's limit. |
 
 So the process tests have passed three times running, but not yet beside 16 busy processes.
+
+## An empty worker's size
+
+Two tests allow an empty worker 311 MiB. Our own modules take 20 MiB of that, and their growth had brought it from 310 or 311 at `4148adbd` to 311 or 312. The limits stay.
+
+| tried | MiB | verdict |
+|---|---|---|
+| Forget the sources that PyTorch has read, after all imports. | 310 to 312 | The freed blocks stay in the process. |
+| Import the coordinator only when a host stands for election. | 307 or 308 | Each failover would need the disk, which may be the mount that has just hung. |
+| **Import PyTorch first, and collect its garbage before our own imports.** | 308 or 309 | Taken. Our objects fill the gaps. The imports took 4.0, 2.8 and 3.7 s of CPU before and 4.0, 3.7 and 3.8 s after, on a machine too busy to tell them apart. |
 
 ## Two failures of the merged code
 

@@ -45,7 +45,10 @@ EARLY_IMPORTS = "UNBROKEN_EARLY_IMPORTS"
 _NO_MALLOC_CACHES = "glibc.malloc.tcache_count=0:glibc.malloc.mxfast=0"
 """Aligning a tensor leaves a scrap on each side. These caches would give the scraps to the next small objects, which
 may stay. The tensor's hole is then too small to align the next one of its size, so the heap grows with each layer."""
-_SERVER_CODE = "import gc; gc.disable(); from {} import main; main()"
+_SERVER_CODE = (
+    "import gc; gc.disable(); from unbroken.agent.processes.first_imports import import_pytorch; import_pytorch(); "
+    "from {} import main; main()"
+)
 """Garbage collection would take a fifth of the import time. `warm_up` turns it on again."""
 
 
