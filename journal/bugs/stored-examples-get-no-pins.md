@@ -10,6 +10,7 @@ Severity: wrong answer. Status: fixed.
 
 **Fix.** Each process hashes a stored example before and after `collate`, and pins it until that has changed it. The same run now exits 2, and names the example.
 A stored object had no pin of its contents either, nor had one that refers to a shared tokenizer. Such an object is now pinned by the tensors and arrays among its own attributes.
+A new object around a stored array is not. An independent tester's `collate` clipped that array in place, and was stopped in the second epoch.
 
 **Cost.** Two more hashes for each stored example. Where `collate` does write, examples that draw random numbers have no pins.
 

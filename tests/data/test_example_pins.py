@@ -264,6 +264,20 @@ def test_an_edit_is_found_if_the_data_set_keeps_its_objects(path_of: Callable[[i
     assert changes(worker(pins), 5, 6) == {f"example {EDITED}, by its arrays,"}
 
 
+@pytest.mark.parametrize("library", [numpy, torch])
+def test_collate_may_clip_a_stored_array_that_a_new_object_holds(library: Any) -> None:
+    def collate(records: list[Record]) -> object:
+        for record in records:
+            library.clip(record.value, 0, 3, out=record.value)
+        return default_collate([pair(record.value[0]) for record in records])
+
+    rows = library.arange(SIZE).reshape(SIZE, 1)
+    job = job_of(lambda index: Record(rows[index], time.perf_counter_ns()), collate)
+    worker = Worker(job, DataPlan(examples=survey_examples(empty_model(job), lambda: 0, lambda load: load())))
+    worker.watch.follow(worker.model)
+    assert not changes(worker, 1, 2, 3, 4)
+
+
 def test_an_object_may_hold_a_time_in_an_array(store: Store) -> None:
     job = job_of(lambda index: Record(index, numpy.array([time.perf_counter_ns()])), of_records)
     assert not changes(training(store, job), 1, 2, 3, 4)

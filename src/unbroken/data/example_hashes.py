@@ -5,6 +5,7 @@ import os
 from contextlib import suppress
 from functools import lru_cache
 from pathlib import PurePath
+from typing import Any
 
 import numpy
 import torch
@@ -54,11 +55,15 @@ def hash_of_objects(example: object) -> int:
 
 
 def hash_of_arrays(example: object) -> int:
-    """Of the tensors and arrays among its own attributes, or 0 if it has none. To hash those changes nothing."""
+    """Of its `own_arrays`, or 0 if it has none. To hash those changes nothing."""
+    return ExampleHash(arrays).contents if (arrays := own_arrays(example)) else 0
+
+
+def own_arrays(example: object) -> dict[str, Any]:
+    """The tensors and arrays among an object's attributes."""
     attributes = {} if isinstance(example, Tensor) else getattr(example, "__dict__", {})
     arrays = {name: value for name, value in attributes.items() if _is_an_array(value)}
-    own = {name: array for name, array in arrays.items() if math.prod(array.shape) <= _MOST_ELEMENTS}
-    return ExampleHash(own).contents if own else 0
+    return {name: array for name, array in arrays.items() if math.prod(array.shape) <= _MOST_ELEMENTS}
 
 
 def _is_an_array(value: object) -> bool:

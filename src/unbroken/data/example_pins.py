@@ -16,7 +16,7 @@ import numpy
 import torch
 
 from unbroken.data.collate_writes import CollateWrites, containers_of
-from unbroken.data.example_hashes import ExampleHash, hash_of_arrays, hash_of_objects
+from unbroken.data.example_hashes import ExampleHash, hash_of_arrays, hash_of_objects, own_arrays
 from unbroken.data.mixture import Mixture
 from unbroken.data.pins import MOST_REMEMBERED, ExampleKind, example_key, is_of_an_example
 from unbroken.errors import JobFailed, Refused
@@ -150,6 +150,8 @@ def survey_examples(
                 again = _load(model, order, index, _PIN_SEED if has_drawn else "another")
             is_stored |= model.job.collate is not None and _share_a_container(example, again)
             has_unsteady_arrays |= hash_of_arrays(again) != arrays
+            # `collate` may write into such an array, and only a stored object would be remembered for that.
+            has_unsteady_arrays |= example is not again and _share_an_array(example, again)
             if not has_drawn:
                 varies_unseen |= ExampleHash(again).contents != first.contents
                 shares_objects |= first.has_objects and _share_an_object(example, again)
@@ -171,6 +173,19 @@ def survey_examples(
 def _share_a_container(one: object, other: object) -> bool:
     """Whether two loads of an example gave the very same dictionary or list, alone or in a tuple."""
     return any(map(operator.is_, containers_of(one), containers_of(other)))
+
+
+def _share_an_array(one: object, other: object) -> bool:
+    """Likewise for the memory of an attribute."""
+    return not set(map(_address_of, own_arrays(one).values())).isdisjoint(map(_address_of, own_arrays(other).values()))
+
+
+def _address_of(array: Any) -> int:
+    if isinstance(array, numpy.ndarray):
+        return int(array.ctypes.data)
+    with suppress(RuntimeError):  # It has no plain memory.
+        return int(array.data_ptr())
+    return id(array)
 
 
 def _share_an_object(one: Any, other: Any, depth: int = 3) -> bool:
