@@ -28,6 +28,7 @@ from tests.data.test_start import plan_of, read_in_c
 from tests.data.test_start import store as store
 from tests.data.test_watch import Worker
 from tests.data.test_watch import old_files as old_files
+from tests.support.open_bugs import expect, open_bug
 from unbroken import current_step
 from unbroken.checkpoint.store import Store
 from unbroken.data import Mixture, TokenShards, hashing
@@ -276,6 +277,15 @@ def test_collate_may_clip_a_stored_array_that_a_new_object_holds(library: Any) -
     worker = Worker(job, DataPlan(examples=survey_examples(empty_model(job), lambda: 0, lambda load: load())))
     worker.watch.follow(worker.model)
     assert not changes(worker, 1, 2, 3, 4)
+
+
+@open_bug("collate-that-clips-in-place-is-stopped")
+def test_collate_may_clip_a_stored_tensor() -> None:
+    rows = torch.arange(2.0 * SIZE).reshape(SIZE, 2)
+    job = job_of(lambda index: (rows[index], 0), lambda pairs: default_collate([(x.clamp_(0, 3), y) for x, y in pairs]))
+    worker = Worker(job, DataPlan(examples=survey_examples(empty_model(job), lambda: 0, lambda load: load())))
+    worker.watch.follow(worker.model)
+    expect(not changes(worker, 1, 2, 3, 4), "the second epoch is stopped")
 
 
 def test_an_object_may_hold_a_time_in_an_array(store: Store) -> None:
