@@ -263,6 +263,7 @@ The [known issues](../README.md#known-issues) list each open bug. This is what t
 - **Three audits of the orders alone gave one finding that is unexplained.** With seed 7503, on S3, the run went on from step 290, which no worker held, with no `restored` event (P5). By reading, a cut-off coordinator undid a step from its own copy, which the checker does not model. Nobody has verified that, so run the seed again.
   Seed 7502 held every promise. In 7501 `stop` exited 1 without need, which is fixed in the simulation, but the seed has not run again.
 - **Not run on this code:** the older reproducers, `make simulate` as a whole, the storms, the whole audit, real hosts, and the timing of local-12 and llama-12 with all fixes.
+- **A simulated start of 200 hosts on cores of 0.3 or 0.4 times the usual speed** evicts a healthy worker, or evicts late: `Crowd(200, 0, 0.3)`, arriving within 2 s. It did so at `4148adbd` too, and was not traced.
 - **Leads, from reading:** a layer's setting that equals the id of the job's process is left out of its hash, which can refuse a resume. Also, moved data was once refused, with 0.4.0 too, since its examples carried absolute paths.
   A host that died first in an outage of the store trusts its stale note of shown steps. Clock skew can make a resume after `stop` exit 143.
   `deploy/slurm.sh` restarts no task if `srun` itself exits 1. An unsaved table of 512 MiB costs 75 ms a step.

@@ -45,7 +45,7 @@ The same evidence shortens waits. Once each inherited relay has been heard, or a
 A host that had lost its coordinator took the table of relays from the claim in etcd. In a split that is the other side's table, so it gave up the relays that it had. It now keeps any relay that still serves it.
 A winner of a run with turns also keeps the rank that it claimed until no worker has come for half a deadline. Its count had fallen to 22 of 250 while their reports were waiting to be read.
 A coordinator also counts the workers that are changing relays. Without that, the smaller side won while the larger one's hosts moved, and lost again, and among 1,000 hosts that had lost the eldest siblings too, the stand-ins deposed a sound coordinator, which cost a healthy worker. That run now evicts only the lost, by 4.5 s.
-We built no backoff after a deposal: with these ranks, no split had a second election.
+We built no backoff after a deposal: with these ranks, no simulated split had a second election.
 
 ## The results
 
@@ -70,6 +70,10 @@ On 100 real hosts at `86342a68`, with calm steps of 4.9 s, in one run:
 | The coordinator and all relays | No healthy worker evicted, and the lost within 4.1 s. A new step after 6.1 s. | 12.4 s |
 | Half, with the coordinator and the spares | No healthy worker evicted. A new step after 12.5 s, where the rest need 10. | 20 s |
 | A split for 35 s | One election, and three steps of 10 s. | |
+
+On 497 real hosts at `2d0d2cdd`, in one run, the loss of the coordinator and all relays was evicted within 4.2 s. A new step came after 10.1 s, where it had been 16 and the target is 10.3.
+After the loss of half with the coordinator it came after 16.3 s, where a step of the rest takes 10.7. **A split had two elections and only two new steps, so it misses its target of four.** The second winner was a host without workers, so that election was probably a hand-over.
+About 30 evictions in that run hit nine hosts as cut off from their peers, whose new connections timed out. [A stop in a failover](bugs/stop-in-a-failover-overloads-the-successor.md) was slower than before.
 
 **What each change gained.** Stand-ins alone would leave the wait of a deadline before the layout, which is the 5 s of the fourth row. We did not time the other changes singly at 500 hosts.
 Among 1,000, dialling further relays one at a time, repeating no eviction and adding no table to a backlog together brought that row's evictions from 5.1 to 4.6 s, and its layout from over 8.5 to 6.0.
