@@ -62,7 +62,7 @@ A module that asks for the step, or branches by chance, is also tried at steps 2
 | seconds until step 1 | 18.1, 14.0, 13.3 | 18.9, 16.7, 16.1 |
 
 The cost does not depend on a block's width. In one process on a busy machine, a middle layer's pass took 3 ms longer in a model of 12 blocks, and 6 ms longer with 32. Jobs with `layers` or `CausalLM` pay nothing.
-About half of it is the comparison, which covers the whole model four times in a pass. Left to try: around a call, compare only what that module leads to.
+About half of it is the comparison, which covers the whole model four times in a pass. A stage's layers now [share one replay](shared-replay.md).
 
 ## The fuzzer
 

@@ -26,3 +26,5 @@ The same mistake was in more places: a number in a shared dictionary or list, a 
 
 **Test.** In `tests/cutting/test_late_branches.py`: `test_a_late_value_in_an_object_that_no_layer_can_pass_on_stops_the_run` and `test_a_late_use_of_what_an_earlier_block_has_noted_stops_the_run`.
 "keeps a peak" in `tests/jobs/ordinary.py` must still train.
+
+**A bug of the fix.** An independent tester, a model, showed that a block which only logged to a queue was refused if it also called any `dict.get`. A queue now counts as a log if each use of its name in the source puts or drops an item.

@@ -104,6 +104,7 @@ ACTS = {
     "looks up": lambda block, x, _: x * FACTORS.get(block, 1),
     "lends": lambda block, x, given: setattr(given, "lent", block.table) or x,
     "finds itself": lambda block, x, given: x * given.get(id(block), given.get(block, 1)),
+    "reads it again": lambda block, x, given: checkpoint(lambda y: (y * given.scale).sin(), x, use_reentrant=False),
     "takes": lambda block, x, _: x if block.inbox.empty() else x * block.inbox.get(),
 }
 
@@ -128,6 +129,11 @@ def _fills(model: Model, block: Block, x: Tensor, _: Any) -> Tensor:
 def _fills_unseen(model: Model, block: Block, x: Tensor, _: Any) -> Tensor:
     block.table[0].data.fill_(current_step())  # At first, that is the value that it has.
     return block(x)
+
+
+def _changes_an_argument(model: Model, block: Block, x: Tensor, kept: Any) -> Tensor:
+    kept.cache.scale = block.number + 1
+    return block(x, "reads it again", kept.cache)
 
 
 def _swaps_a_weight(model: Model, block: Block, x: Tensor, _: Any) -> Tensor:
@@ -208,6 +214,7 @@ WAYS = SHARING | {
     "setting": _sets,
     "setting for a while": _sets_for_a_while,
     "table": _fills,
+    "checkpoint in a block": _changes_an_argument,
     "table through data": _fills_unseen,
     "by id": lambda model, block, x, kept: block(x, "finds itself", {id(block): 0.5}),
     "by module": lambda model, block, x, kept: block(x, "finds itself", {block: 0.5}),

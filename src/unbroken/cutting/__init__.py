@@ -10,6 +10,7 @@
     trial.py, finding.py     find the cuts in the preflight, and compare the layers with the whole model
     piece.py, replay.py      are a layer and its pass. passing.py chooses what it passes on
     shared_replay.py         lets consecutive layers share one replay, if twins.py finds their blocks alike
+    given_objects.py         gives such a layer's calls its own tensors within their arguments
 
 A pass may change objects too:
 

@@ -9,6 +9,7 @@ call. At the first doubt, or any error, the guest's pass is given up, and the gu
 """
 
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import AbstractContextManager
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, NoReturn
@@ -28,7 +29,13 @@ from unbroken.cutting.state import State, undo
 from unbroken.cutting.twins import MISUSE, Differ, Twins, are_equal_constants, may_name_an_object
 from unbroken.cutting.values import Absent, is_flat, tensors_in
 from unbroken.numerics.chunk import Chunk
-from unbroken.torch_private import TensorWithoutValues, depth_of_modes, version_of, without_function_modes
+from unbroken.torch_private import (
+    TensorWithoutValues,
+    depth_of_modes,
+    hooks_registered,
+    version_of,
+    without_function_modes,
+)
 
 _LONGEST_PAUSE = 1024
 """Passes without a new attempt, for a layer whose attempts have all failed."""
@@ -78,7 +85,8 @@ class SharedReplay(Replay):
         self._chunk, self._pack, self._guest_of = chunk, pack, guest_of
         self._own_held, self._depth_of_modes = self._held, depth_of_modes()
         self._guest: Guest | None = None
-        self._has_given_up = self._has_undone = False
+        self._has_given_up = self._has_undone = self._must_stop = False
+        self._functions = 0
         self._twins_of_the_call: Twins | None = None
         self._earlier: dict[int, tuple[Tensor, int]] = {}
         """By `id`: each value of an earlier layer's, which `forward` may still hold, and its version."""
@@ -172,7 +180,7 @@ class SharedReplay(Replay):
         module = self._chunk.next_module()
         if module is None or self._layer != self._index + 1 or self._layer == len(self._outline.layers) - 1:
             return None
-        if self._older or has_remembered() or self._changes.has_changed_the_model:
+        if self._older or self._must_stop or has_remembered() or self._changes.has_changed_the_model:
             return None
         if depth_of_modes() != self._depth_of_modes or torch.is_inference_mode_enabled():
             return None  # The trainer's own code would run within that.
@@ -218,12 +226,32 @@ class SharedReplay(Replay):
     # The guest's calls.
 
     def _make_own(self, call: Call, key: str) -> Any:
-        if not self._guest:
-            return super()._make_own(call, key)
+        count = self._count_of_backward_code()
         try:
-            return self._make_for(self._guest, call, key)
-        except Exception:  # The guest's own replay will meet it again, and log or report it.
-            self._give_up()
+            result = self._make_for(self._guest, call, key) if self._guest else super()._make_own(call, key)
+        except Exception:
+            if not self._guest:
+                raise
+            self._give_up()  # The guest's own replay will meet it again, and log or report it.
+        has_backward_code = call.is_checkpointed or count != self._count_of_backward_code()
+        if call.is_unit and has_backward_code and not is_flat((*call.args, *call.kwargs.values())):
+            # Its backward pass may read the object again, so no later layer's lines or calls may change that.
+            self._must_stop = True
+            if self._guest:
+                self._give_up()
+        return result
+
+    def _count_of_backward_code(self) -> int:
+        """Grows with each checkpoint, `autograd.Function` and hook."""
+        return self._functions + hooks_registered()
+
+    def _for_checkpoint(self) -> AbstractContextManager[None] | None:
+        self._functions += 1
+        return super()._for_checkpoint()
+
+    def _on_function(self, name: str, apply: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
+        self._functions += 1
+        return super()._on_function(name, apply, *args, **kwargs)
 
     def _make_for(self, guest: Guest, call: Call, key: str) -> Any:
         if call.runs_the_job_s_code and not call.is_unit:  # Nothing shows what an `autograd.Function` leads to.
@@ -236,8 +264,6 @@ class SharedReplay(Replay):
         originals: dict[int, Tensor] = {}
         swap = partial(self._substitute, guest, originals, call.is_unit)
         args, kwargs = swap(tuple(call.args)), {name: swap(value) for name, value in call.kwargs.items()}
-        if call.is_checkpointed and not is_flat((*args, *kwargs.values())):
-            raise Differ  # Its backward pass would read the object again, after later guests have changed it.
         walk = partial(self._given.for_a_call, partial(self._own_tensor, guest))
         effects = Effects(self._state, args, kwargs, walk) if twins else None
         operands = tensors_in((args, kwargs)) if twins else list(map(swap, call.operands))
