@@ -31,6 +31,7 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 | [one-arithmetic.md](one-arithmetic.md) | Only the newest arithmetic is kept. An older run resumes with its bits, or goes on as a fork. |
 | [own-names.md](own-names.md) | A recipe gets the names of the uncut model, and checkpoints keep theirs. |
 | [state-not-bytecode.md](state-not-bytecode.md) | A cut module's layers compare state around each call, and pass on what a later branch can reach. |
+| [shared-replay.md](shared-replay.md) | A stage's layers share one run of `forward`, if their copies of a block are shown to be alike. |
 | [whole-modules.md](whole-modules.md) | An ordinary module is cut by replaying its own `forward` from a log, and its routers can count. |
 | [untouched-module.md](untouched-module.md) | The layers must have the initial values, losses and gradients of the module itself, built without the tape. |
 | [whole-sources.md](whole-sources.md) | A pretrained model gets every tensor of its source, or is refused. |
@@ -247,8 +248,8 @@ The [known issues](../README.md#known-issues) list each open bug. This is what t
 
 | rule | what it cost | what is left |
 |---|---|---|
-| [The cut is compared with the untouched module](untouched-module.md) | 0.5 s at the start for a tiny GPT, and 5 to 12 s for a Llama of 35 million weights on four busy cores. A model that is not on `meta` must call `init_weights` itself. | `CausalLM` is compared with `from_pretrained` only in the tests. Packing is refused for the 57 types that leak in transformers, and added tokens for four types. Under a root in eval mode, a mode that a library has set is undone in silence. The search of the call stack stays, for stored runs. |
-| [A cut module's state is compared in every pass](state-not-bytecode.md) | **A step takes 1.35 to 1.40 times as long as with a cut by hand,** at width 128, where it took 0.92 to 1.03. The target is 1.05. | The fuzzer ran 800 modules, where the target is 2,000. None was wrong in silence, and 600 of the 605 that keep the contract trained. Compare only what a call leads to. At one point 42 of transformers' types, mostly mixtures of experts, were refused as a `model`. Nobody has counted again, or at 0.4.0. |
+| [The cut is compared with the untouched module](untouched-module.md) | 0.5 s at the start for a tiny GPT, and 5 to 12 s for a Llama of 35 million weights on four busy cores. A model that is not on `meta` must call `init_weights` itself. | `CausalLM` is compared with `from_pretrained` only in the tests. Packing is refused for the 57 types that leak in transformers, and added tokens for four types. The search of the call stack stays, for stored runs. |
+| [A cut module's state is compared in every pass](state-not-bytecode.md) | A step took 1.35 to 1.40 times as long as with a cut by hand, at width 128. With [a shared replay](shared-replay.md) it takes 0.98 to 1.15 times, and up to 1.28 for a Llama with its cache. The target is 1.05. | A block that changes itself still replays alone, and the start grows with the square of the depth. The fuzzer ran 920 modules, where the target is 2,000. None was wrong in silence, and 670 of the 671 that keep the contract trained. |
 | [`after_step` is sealed](sealed-after-step.md), and [a skip needs a second machine](bugs/skip-needed-a-new-layout.md) | 0.6 ms a step for each router. | A faulty machine that leaves within 32 steps, an update without a witness and a lost finding each have an attempt left, which nobody has made. |
 | [A plan has a budget](planning-budget.md), and [thin links are tested](thin-links.md) | Of 1,074 random plans, 8 are over 3% slower, some several times. | The hardest plans take 2 to 3 s, where the target is 1, though the loop goes on. `usable` can hold it for 2.5 s with 500 lumpy layers. Thin links have not run on real machines, or through relays. |
 | [An order owes a step](what-an-order-owes.md), and [shown steps bind a resume](steps-that-were-shown.md) | More exits with 1. | A missing mount passes if etcd is on loopback, or the folder has files. Orders have not run with hundreds of hosts. |
@@ -283,7 +284,7 @@ The targets of 0.4, each with its figure, its bottleneck and what to try next:
 | GPUs | `--device cuda` passes on the stand-in, with tensors lent from device to device, and 19 of the 20 tests of `test_cuda.py` pass on one H200 with PyTorch 2.11 ([cuda.md](cuda.md)). Three of those ran out of 170 s with eight tests at once, and passed in 86 to 115 s with three. | `counts[-1] = 1` in `GradientSum._count_rows` waits for the device, which fails `test_no_pass_waits_for_the_device[gpt]`. | Use `fill_` there. Measure the speed, and bring the manual's words on GPUs up to date. |
 | Real pools | Two sites kept 94% of the speed at 20 Mbit/s ([sites.md](sites.md)), but a later run on a busy machine kept only 84% at 100. Nine hosts keep 90% under churn, and 87 to 89% if their memory is full, but 79 to 80% beside runs that load the disk ([newcomers-and-churn.md](newcomers-and-churn.md#a-newcomers-first-step)). 33 of 1,280 planned joins are over 3% slower, for a third holder. Large mixed pools have only been planned. | The 5 s or more that a new host takes to start, while two do the work of three. A lost site costs a restore. | Let a newcomer join in mid-step, timed on a quiet machine. Price transfers between sites, and the whole copies of a pair. |
 | No restore for one lost host, and cheap faults with a large state | 100 kills and freezes in two stages of two machines gave 12 undone steps and no restore ([earlier-state.md](earlier-state.md)). With 2 GiB, a join stalls for 1.2 to 2.4 s and a restore takes 3.2 to 4.2 s, where a copy takes 0.4 ([cost-of-a-fault.md](cost-of-a-fault.md#buckets-that-stay-and-reading-into-place)). | Building layers that are then overwritten, and a learner's last update. A stop in a stalled update outlasts [only one lost machine](bugs/two-lost-shares-in-a-stalled-update.md) of a stage. A frozen partner in an update is awaited until its eviction. | Let `CausalLM` build without drawing. Keep a large pair's whole copies off the disk. Undo a tie too. |
-| The user's own module, and a live run | `Job(model=...)` takes 1.4 times as long for a step as a cut by hand if its blocks are small, and starts 10 s later for 16 blocks ([state-not-bytecode.md](state-not-bytecode.md#what-it-costs)). `save`, `stop`, `drain`, `evaluate` and several held-out sets work, on up to 12 hosts, and so do [distributed checkpoints](distributed-checkpoints.md). | The first host, and `plan`, run the whole module three times in one process. `CausalLM` has its own trial and its own answers for other layers. | Compare the layers side by side. Give `CausalLM` the log at the next revision of the arithmetic. |
+| The user's own module, and a live run | `Job(model=...)` takes about 1.05 times as long for a step as a cut by hand if its blocks are small, or 1.2 if they change themselves, and starts 10 s later for 16 blocks ([shared-replay.md](shared-replay.md)). `save`, `stop`, `drain`, `evaluate` and several held-out sets work, on up to 12 hosts, and so do [distributed checkpoints](distributed-checkpoints.md). | The first host, and `plan`, run the whole module three times in one process. `CausalLM` has its own trial and its own answers for other layers. | Compare the layers side by side. Give `CausalLM` the log at the next revision of the arithmetic. |
 | A resume with another future | Built for `lr_scheduler`, a `Mixture`'s weights and the evaluation ([another-future.md](another-future.md)). | The first update replays the schedule, for 3 to 6 s a layer state at step 100,000. Only the job file is sliced. | Replay once for all layer states of a kind. Slice other modules and files of settings. |
 | Steady tests | The gate, declared times and `make quick` exist ([steady-tests.md](steady-tests.md)). The suite has passed three times running, but the one run beside 16 busy processes showed a race, and has not been repeated since its fix. `make quick` takes 69 s on 16 cores. `.ci/run` takes 22 to 25 minutes, where the target is 20. | The failure detector keeps the real clock. | Run `make record` on an idle machine, since the record is of a busy one. It takes six tests of the store for quick, because they share a server, so those are marked by hand. |
 | src/ below 74,000 lines | 92,000. | The features added far more than they replaced, and hardly a line is dead or repeated. | [The deletions that cost a feature or a promise](what-could-go.md) come to 7,000 lines, so even those would not reach it. |
