@@ -275,9 +275,9 @@ The targets of 0.4, each with its figure, its bottleneck and what to try next:
 
 | target | where it stands | bottleneck | next |
 |---|---|---|---|
-| A start on 500 hosts within 60 s | 42 s with cold disks, then 35 and 30 s, on 497, with one election and no eviction ([where-the-time-goes.md](where-the-time-goes.md#the-fourth-table)). 1,000 hosts were refused a fourth time. | Step 1, which takes 14 s for 8.8. Then imports, the preflight and the store, 12 to 18 s until 90% have joined. | 1,000 hosts. Find why step 1's forward passes take twice as long, and whether the exchanges of relays are why starts and early steps took longer than at `d14d9341`. |
+| A start on 500 hosts within twice its limit | 24 to 25 s on 497, where `d14d9341` took 26 and the limit is 8.9 ([the-start-on-real-hosts.md](the-start-on-real-hosts.md)). 1,000 hosts were refused a fifth time. | Slow hosts need 11 to 13 s of their core for the imports and the survey. Hosts wait 3 s for the store, and step 1 takes twice the ideal step. | 1,000 hosts. Fewer of a host's 100 requests to the store. |
 | A failover in 2 s, an eighth of the hosts in 3 s, and 97% through ten faults | One failover cost 1.0 s, and the other's step **6.4 s,** though that was late already. The steps after both were steady. An eighth costs 1.8 to 2.0 s. Ten faults kept **95.0%** on unsteady hosts, and 97.5% on steadier ones before ([where-the-time-goes.md](where-the-time-goes.md#ten-faults-a-third-time)). `make storm-scale` failed three times on a busy machine, passed on the idle one, and passed on a busy one after the fix of its late evictions ([faults-at-size.md](faults-at-size.md)). | A successor needs 2 to 3 ms for each host. The loss of all relays at once still evicts healthy workers. | Trace the first step after a join. Let relays merge inventories. |
-| 70% of the ideal on cluster-512 | 64.5% in two runs on 497 unsteady hosts, where `d14d9341` got 67.6 and 63.9%, and 52 to 53% with cluster-1000's work for each worker, where it got 57% and the target is 60% ([where-the-time-goes.md](where-the-time-goes.md#the-fourth-table)). Steadier hosts gave 68.6 and 58.7% before. That is **1.81 times** PyTorch's best schedule, and 1.61 on those, where the target is 2.0. The share depends on the hosts: half the batch got 68% on 128 slow ones, and 51% on 120 that were twice as fast. Stealing is worth 8 to 11%, and no other policy that we tried gained ([the-calm-step.md](the-calm-step.md)). | The tunnel, the kernel, the hypervisor and the agent take about a fifth of the core, and our own handling of tensors under 1%. Hosts whose speed changes within a step leave it idle for 10 to 20%. | Pings cost 1.5 to 2% of the core, and idle wake-ups about 1%. Fewer need a new division of the deadline. |
+| 70% of the ideal on cluster-512 | 64.5% at `2d0d2cdd`, in one run. **With half the batch it is about 4% slower than `d14d9341`,** and we do not know why ([where-the-time-goes.md](where-the-time-goes.md#the-fifth-table)). Before that, 64.5% in two runs on 497 unsteady hosts, where `d14d9341` got 67.6 and 63.9%, and 52 to 53% with cluster-1000's work for each worker, where it got 57% and the target is 60% ([where-the-time-goes.md](where-the-time-goes.md#the-fourth-table)). Steadier hosts gave 68.6 and 58.7% before. That is **1.81 times** PyTorch's best schedule, and 1.61 on those, where the target is 2.0. The share depends on the hosts: half the batch got 68% on 128 slow ones, and 51% on 120 that were twice as fast. Stealing is worth 8 to 11%, and no other policy that we tried gained ([the-calm-step.md](the-calm-step.md)). | The tunnel, the kernel, the hypervisor and the agent take about a fifth of the core, and our own handling of tensors under 1%. Hosts whose speed changes within a step leave it idle for 10 to 20%. | Pings cost 1.5 to 2% of the core, and idle wake-ups about 1%. Fewer need a new division of the deadline. |
 | 1.4 times `bbf2f81a` on llama-12 and 1.2 on local-12, and twice torchft in a storm | 1.38 to 1.47, and **1.07 to 1.11**; local-30 and SmolLM2 gain nothing that we can show. Over torchft: 1.26 to 1.29, and 1.05 to 1.13. In local-12's storm **1.48 to 2.18**, once [our harness left its workers in](a-fair-storm.md); llama-12's has too few faults ([the results](../benchmarks/README.md#on-one-machine)). The guards cost 9 and 6%. | The calm step, since a fault costs little beyond its host. There it is the interpreter around the passes, in many small pieces, and the one micro-batch that spot checks repeat ([limits-on-one-machine.md](limits-on-one-machine.md)). | Run llama-12's storm again with 50 steps. Explain torchft's stalls of 30 s after its lighthouse restarts. Run local-30 for more rounds, since the last series gave 1.11 to 1.13. |
 | Step 1 within 1.2 times the peer's | Over torchft: 1.4 to 1.7 on local-12, 1.75 on llama-12 and 0.5 on local-30. Over torchrun: 1.24 to 1.36 on llama-12, 1.24 to 1.44 for a module, 0.7 to 0.9 on local-12, and about 2 on one core. Resumes on several cores take 1.0 to 1.3 times as long ([starting-side-by-side.md](starting-side-by-side.md)). | The last layer's probe and the plain loop, 3 to 5 s after the survey. Each build of a module's layer records the whole model. | Let workers build and compute before the run is registered. Record a module only once in a process. |
 | A shorter all-reduce, and short steps | With its slow members spared, the tail on 128 hosts fell from 490 to 340 ms. short-64 gets 33% on fast hosts and got 43% on slow ones, against a limit of 77% ([short-steps.md](short-steps.md)). It runs 1.05, 1.05 and **0.95** times as fast as at `bbf2f81a` ([the-calm-step.md](the-calm-step.md#against-bbf2f81a)). | Hosts whose speed changes within a step, and 15 to 20 ms of a core for each megabyte. Every design left is worth 2% or less in a model. | Find why some runs of short-64 choose five stages, which were slower than six. Race the spared share on cluster-64 and with large buckets. Hand over a late member's slice during the step. |

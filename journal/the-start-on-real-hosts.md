@@ -63,4 +63,4 @@ It holds at most half of what would be free beside the whole model, marks them a
 ## What stands in the way
 
 The limit assumes that all hosts are equal, and that step 1 is ideal. But the first layout waits for hosts that have half the mean speed, and need 11 to 13 s of their one core for the imports and the survey. To go without them only moves the cost to the next steps.
-A calm step is 1.5 times the ideal one, and step 1 has a second all-reduce. Those add up to 22 s at least, with a store that answers at once. [where-the-time-goes.md](where-the-time-goes.md#the-fifth-table) has the start at full size.
+A calm step is 1.5 times the ideal one, and step 1 has a second all-reduce. On the 100 hosts those add up to 22 s at least, with a store that answers at once. [where-the-time-goes.md](where-the-time-goes.md#the-fifth-table) has the start at full size: 24 to 25 s on 497 hosts, where `d14d9341` took 26 and the limit is 8.9.

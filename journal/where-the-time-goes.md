@@ -8,7 +8,7 @@ So the tables have cluster-512, and the same hosts with half the batch, which is
 The hosts are virtual and unequal (300 to 1,015 tokens a second in the plain loop), their traffic goes through a tunnel that uses their own core, and their clocks differ by up to some 30 ms.
 
 `python benchmarks/report.py breakdown` makes the tables from a run's traces and the hosts' samples. It also reads the directory of any run that was given `--trace`.
-**[The fourth table](#the-fourth-table) is the current one.** The raw figures are in [cluster-512.jsonl](../benchmarks/results/cluster-512.jsonl).
+**[The fifth table](#the-fifth-table) is the current one.** The raw figures of the first four are in [cluster-512.jsonl](../benchmarks/results/cluster-512.jsonl).
 
 ## The first table: `fd492f3f`
 
@@ -322,6 +322,82 @@ The questions for 1,000 hosts, or else the most that can be had. [A hundred host
 1. How long does the start take now, and where do it and a calm step go?
 2. Do [the stand-ins](stand-ins.md) hold where a first packet can take seconds: when the coordinator and all relays are lost, in a split whose halves both reach etcd, when half of the hosts go with the coordinator, and after short outages of the network?
 3. Is a step with half the batch slower than at `d14d9341` on the same hosts?
+4. Added during the run: does the slow `stop` in a failover repeat, and is it slow without one, or at `d14d9341`?
+
+**We asked for 1,000 hosts a fifth time, and were refused.** So this is `2d0d2cdd` on 497 workers, two spares and the store. The spares start 11 s early, as before.
+The ideal was 383,796 tokens a second (390,277 before and 377,314 after the first run; 305 to 960 for one host). The later runs, up to 23 minutes after it, use that ideal too. So these hosts are faster than any before, and only runs on the same hosts compare.
+Each column is one run. The second is the calm beginning of the run with the hard faults, which saved every 30 s and had 490 to 492 workers. The first had a wrapper that noted the agent's stages.
+
+| two-way, 4 groups | cluster-512 | half the batch |
+|---|---|---|
+| **a step: the mean of 8, and of 9** | **8.47 s** | **5.31 s** |
+| the median; the slowest 1% | 8.21; 9.47 s | 5.20; 6.95 s |
+| **the limit** | **5.46 s** | **2.73 s** |
+| share of the ideal | 64.5% | 51.4% |
+| **from the command to step 1;** its limit | **24.5 s;** 8.9 s | **20.5 s;** 6.1 s |
+| *the start: seconds at which half, 90% and the last host* | | |
+| had imported PyTorch | 4.1, 5.3, 13.5 | |
+| had checked the job | 6.5, 8.1, 22.2 | |
+| had joined | 9.7, 10.8, 23.8 | 9.9, 11.1, 19.3 |
+| had built its layers and begun (without the last four, and five) | 13.7, 13.7, 13.8 | 13.8, 13.9, 13.9 |
+| had voted on step 1 | 23.0, 23.2, 23.5 | 19.0, 19.2, 19.5 |
+| had voted on it again, with new scales | 23.9, 24.0, 24.0 | 19.9, 20.0, 20.1 |
+| *the mean core until 90% had joined:* computing; sending and stolen; on disk; idle | 71%; 1.9%; 0.4%; 27% | 69%; 2.8%; 0.3%; 28% |
+| the store's busy cores meanwhile, of 8 | 5.4 | 5.7 |
+| *a step: ms at which half, 90% and the last worker* | | |
+| had its first input | 114, 236, 358 | 123, 239, 440 |
+| had run its last pass | 7,175, 7,425, 7,890 | 3,965, 4,189, 4,542 |
+| had finished the all-reduce | 7,906, 8,029, 8,094 | 4,525, 4,720, 4,824 |
+| had voted | 7,924, 8,047, 8,118 | 4,545, 4,737, 4,859 |
+| had the decision | 8,184, 8,200, 8,213 | 5,004, 5,022, 5,059 |
+| *the mean worker's wall time until 90% had voted, in ms* | | |
+| computing: passes; checks, the update and the event loop | 6,666 (83%); 90 | 3,485 (74%); 69 |
+| sending: the all-reduce's own work; on disk | 78; 0 | 78; 0 |
+| waiting for the first input; for later ones | 95; 333 (5%) | 99; 303 (9%) |
+| waiting for the all-reduce | 624 (8%) | 539 (11%) |
+| waiting for the decision (and in the whole step) | 158 (293) | 162 (427) |
+| *the mean core in a step:* training; the tunnel, the kernel and the worker's other threads; stolen; idle | 70.8%; 5.9%; 3.3%; 15.9% | 59.2%; 6.6%; 3.2%; 26.3% |
+| *why the last worker of each stage was last: ms more than the stage's mean* | +556 | +467 |
+| more work; a slower host; more waiting | -383; +808; +131 | -214; +652; +29 |
+
+The rows of a step are means over three traced steps. The start's limit is one ideal step, and the 3.4 s of a core that importing PyTorch took. **A step is 1.55 and 1.94 times its limit. The start is 2.8 and 3.4 times its limit, so the target of twice is missed.**
+In a step, the last worker is still a host that is slow just then. In the start, hosts wait 3 s for the store, and then 3 s for the last tenth, which ran the plain loop at 79% of the mean speed. Step 1's forward passes are now as quick as step 2's.
+[the-start-on-real-hosts.md](the-start-on-real-hosts.md) has what we changed, and what stands in the way.
+
+### Beside `d14d9341`
+
+The two took turns on the same hosts. `verify` passed on all 13 runs, and equal batches gave equal hashes in every step. We computed no reference.
+
+| | `d14d9341` | `2d0d2cdd` |
+|---|---|---|
+| step 1 after | 26.3 s | 24.5, 25.3, 24.4 s; a command of ours ran on all hosts during the second |
+| the same with half the batch | 22.1, 21.8, 21.4, 21.0 s | 20.5, 20.0, 22.1, 18.6, 20.5 s |
+| half the batch: the mean step from step 5 on, over 8 to 10 | 4.52, 4.67, 4.69 s | 4.72, 5.13 s |
+| the median | 4.52, 4.60, 4.69 s | 4.71, 4.86 s |
+| share of the ideal | 60.4, 58.5, 58.3% | 57.9, 53.3% |
+
+So the start gains about 1.5 s, and the rest of the fall from 30 s is the hosts. The first layout came at the same time in both.
+**The loss with half the batch is probably real, at about 4%.** Both runs of the new commit were slower than all three of the old, as in the fourth table, and the second column above was slower still. But two runs are few, and the slower one had two evictions and a step of 7 s. We did not find the cause, since these runs were not traced.
+
+### Hard faults
+
+One run with half the batch, whose calm step took 5.3 s, and 10.7 s on half of the hosts. The figures in brackets are an independent tester's, at `d14d9341`, on other hosts whose step took 3.5 s.
+Losses were silent, except where it says crash, and a cut dropped what a host sends. A checker with none of our code read all hosts' events: each of 49 steps had one result everywhere, no saved step was lost, and no host crashed.
+
+| fault | evicted after | result | target |
+|---|---|---|---|
+| the coordinator and all 16 relays | 3.9 to 4.2 s | A layout after 4.6 s, and a new step after **10.1 s** (16). Nobody was evicted for lack of a relay (391). | 13 s: met |
+| a split for 35 s, with etcd and the store on both sides | | Two elections (8): the other side won, and its worker's host handed over to a spare. **Two new steps** (2), where a half can make three. Each side evicted the other. One layout 9 s after the healing. | four: missed |
+| half the hosts, with the coordinator and both spares | 3.8 to 4.5 s | A layout after 5.7 s, and the first step of the rest after **16.3 s** (18). All worked 23 s after their return. | 21 s: met |
+| no network for 2.5 s | | No election and no eviction. A step 1.6 s after the healing. | |
+| no network for 15 s | | A new step 6.9 s after the healing. But three elections followed within 32 s, the last from one spare to the other, and we do not know why. | |
+| a whole stage crashes, 126 hosts | 0.1 to 4.3 s | The newest checkpoint was restored, and a step came after 13.4 s (11). | |
+| `stop`, and the coordinator is lost 1.5 s later | | The last step was saved, but [only after 25 s](bugs/stop-in-a-large-failover-stalls.md), and 16 healthy workers were evicted. In a second run it took 10 s, and `d14d9341` 11 s. | |
+
+**The checker also lists workers that were evicted as cut off from their peers, although no fault of ours had touched them:** 30 times, on nine hosts, twice of them in the calm. In the 16 s around each, that host repeated 5 to 155 requests for a connection, and the median host one at most.
+No listener's queue overflowed. So we take those for real faults of the network. The runs in turns had two more, and one at `d14d9341`. Such a host is taken back, and evicted again: one of them eight times.
+
+On 100 hosts, `806a9943` went through the first three faults without a false eviction. It had new steps after 6.1 s, three in the split with one election, and after 12.5 s.
 
 ## On one machine
 

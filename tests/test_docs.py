@@ -49,6 +49,7 @@ BUGS = [path for path in sorted(ROOT.glob("journal/bugs/*.md")) if path.name != 
 OPEN, LIMIT, NO_TEST = "Status: open", "Status: (cannot be fixed|a limit)", r"\*\*Test\.\*\* None yet"
 OPEN_WITHOUT_A_TEST = {
     "store-is-unsigned.md",
+    "stop-in-a-large-failover-stalls.md",
     "stop-in-a-failover-overloads-the-successor.md",
     "killed-uploads-leave-parts-on-s3.md",
     "plan-is-too-hopeful-on-separate-hosts.md",

@@ -704,6 +704,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A store can need room for more than four checkpoints](room-for-four-is-not-always-enough.md) | **open** |
 | [An eviction is late if the coordinator fails just before it, and no election fits in the rest of the deadline](election-outlasts-the-rest-of-a-deadline.md) | **open** |
 | [A stop during a failover of 497 hosts stalled, and evicted the relays' own workers](stop-in-a-failover-overloads-the-successor.md) | **open** |
+| [A stop during a large run's failover stalled, and evicted the relays' own workers](stop-in-a-large-failover-stalls.md) | **open** |
 | [A successor whose core is full waits for lost workers for two deadlines](busy-successor-awaits-the-lost.md) | **open** |
 | [If etcd is away in a failover, evictions are late](evictions-need-etcd-in-a-failover.md) | **open** |
 | [A busy coordinator evicts workers whose reports it has yet to read](busy-coordinator-evicts-unread.md) | fixed |
