@@ -59,5 +59,7 @@ With all six links thin, nobody was named. Runs of 200 and 1,000 hosts were trie
 - A proxy that throttles by not reading looks like a busy receiver, and is not found. Nor is a link above about 1.3 Gbit/s, since a test sends at most 32 MiB, or one that is less than four times as thin as the others.
 - If most hosts are thin, a survey of six hosts must contain two sound ones. Otherwise they are found by chance, which can take minutes.
 - A link that loses most packets can look like a cut before it has been tested. Once, at 1 Mbit/s with a short queue, its healthy peer was evicted for ten seconds. A failed test now breaks such a tie, but only if it comes first.
+  An independent tester then saw the same in one of five runs at 1 Mbit/s, with the thin host already out of the layout. That is not fixed: the choice of a cut's end should prefer a worker without a place.
+- A test shares the link with training, so on a very thin link the rate in the warning can be a tenth of the true one.
 
 **Deleted:** nothing. This design adds about 750 lines.

@@ -684,7 +684,8 @@ class Coordinator:
 
 def _describe_thin_link(peer: m.Peer, link: m.ThinLink) -> str:
     return (
-        f"The link of host {peer.host} carries only about {8e-6 * link.rate:,.1f} Mbit/s, far less than the others'. "
+        f"The link of host {peer.host} is far slower than the others'. "
+        f"Beside the run's own traffic, a test got {8e-6 * link.rate:,.2f} Mbit/s. "
         "If the run is faster without that host, it gets no work until its link is well again. Check its network."
     )
 
