@@ -608,6 +608,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [Four layers that only log or guard are refused](layers-that-only-log-are-refused.md) | fixed |
 | [A resume was now and then refused for a time that its job held](short-clock-reading-is-a-setting.md) | fixed |
 | [Sound shards with a fixed pattern are refused, and their stored run then needs a fork](sound-shards-look-misread.md) | fixed |
+| [A flag file for logs stops the run if the layer returns early without it](debug-flag-with-an-early-return.md) | **open** |
 | [A `collate` that clips a stored tensor in place is stopped in the second epoch](collate-that-clips-in-place-is-stopped.md) | **open** |
 | [The pins of examples would have swamped a large run's coordinator](pins-swell-a-large-run-s-messages.md) | fixed |
 | [One key on S3 can make a whole folder unreadable](listing-fails-for-one-key.md) | **open** |

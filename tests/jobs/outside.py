@@ -169,6 +169,14 @@ def by_a_folder_s_file(h: Tensor) -> Tensor:
     return h
 
 
+def logs_by_a_flag(h: Tensor) -> Tensor:
+    if not Path(os.environ["TOP"], "flag").exists():
+        return h.tanh()
+    result = h.tanh()
+    LOG.info("%s", result)
+    return result
+
+
 def by_a_pattern(h: Tensor) -> Tensor:
     """Other files come and go in that folder."""
     return h / 2 if any(Path(os.environ["TOP"]).glob("fla?")) else h
@@ -335,6 +343,7 @@ OTHERS = {
     "a flag file": of(by_a_flag_file),
     "a file by its name": of(by_a_folder_s_file),
     "a running maximum": of(by_a_running_maximum, by_a_running_maximum),
+    "an early return": of(logs_by_a_flag),
     "a pattern": of(by_a_pattern),
     "an optional file": of(by_an_optional_file),
     "a cache on disk": of(with_a_cache_on_disk, with_a_cache_in_a_text),

@@ -8,7 +8,7 @@ import pytest
 import torch
 
 from tests.jobs.outside import ACTING, SOUND, STATE, job
-from tests.support.harness import JOBS, sets, unbroken
+from tests.support.harness import JOBS, PATIENCE, Command, sets, unbroken
 from tests.support.open_bugs import expect, open_bug
 from tests.support.preflight import outcomes
 from unbroken.numerics.model import empty_model
@@ -59,6 +59,13 @@ def test_no_step_counts_once_a_file_has_come_or_gone(tmp_path: Path, command: st
     words = command, JOB, "--dir", tmp_path / "run", "--json", *["--workers", 1] * (command == "run")
     stopped = unbroken(*words, *sets(case=case, toggles=True), env={"TOP": str(tmp_path)}, status=2)
     assert f"acts on whether {tmp_path}/fla" in stopped.errors and max(stopped.bits()) == 2
+
+
+@open_bug("debug-flag-with-an-early-return")
+def test_a_flag_for_logs_may_come_although_the_layer_returns_early(tmp_path: Path) -> None:
+    words = "reference", JOB, "--dir", tmp_path / "run", *sets(case="an early return", toggles=True)
+    with Command(*words, env={"TOP": str(tmp_path)}) as command:
+        expect(command.process.wait(PATIENCE) == 0, "the run is stopped")
 
 
 def test_a_layer_may_keep_a_cache_on_a_disk(tmp_path: Path) -> None:
