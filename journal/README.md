@@ -249,7 +249,7 @@ The [known issues](../README.md#known-issues) list each open bug. This is what t
 | rule | what it cost | what is left |
 |---|---|---|
 | [The cut is compared with the untouched module](untouched-module.md) | 0.5 s at the start for a tiny GPT, and 5 to 12 s for a Llama of 35 million weights on four busy cores. A model that is not on `meta` must call `init_weights` itself. | `CausalLM` is compared with `from_pretrained` only in the tests. Packing is refused for the 57 types that leak in transformers, and added tokens for four types. The search of the call stack stays, for stored runs. |
-| [A cut module's state is compared in every pass](state-not-bytecode.md) | A step took 1.35 to 1.40 times as long as with a cut by hand, at width 128. With [a shared replay](shared-replay.md) it takes 0.98 to 1.15 times, and up to 1.28 for a Llama with its cache. The target is 1.05. | A block that changes itself still replays alone, and the start grows with the square of the depth. The fuzzer ran 920 modules, where the target is 2,000. None was wrong in silence, and 670 of the 671 that keep the contract trained. |
+| [A cut module's state is compared in every pass](state-not-bytecode.md) | A step took 1.35 to 1.40 times as long as with a cut by hand, at width 128. With [a shared replay](shared-replay.md) it takes 0.98 to 1.15 times, and up to 1.28 for a Llama with its cache. The target is 1.05. | A block that changes itself still replays alone, and the start grows with the square of the depth. The fuzzer ran 1,010 modules, where the target is 2,000. None was wrong in silence, and 740 of the 742 that keep the contract trained. |
 | [`after_step` is sealed](sealed-after-step.md), and [a skip needs a second machine](bugs/skip-needed-a-new-layout.md) | 0.6 ms a step for each router. | A faulty machine that leaves within 32 steps, an update without a witness and a lost finding each have an attempt left, which nobody has made. |
 | [A plan has a budget](planning-budget.md), and [thin links are tested](thin-links.md) | Of 1,074 random plans, 8 are over 3% slower, some several times. | The hardest plans take 2 to 3 s, where the target is 1, though the loop goes on. `usable` can hold it for 2.5 s with 500 lumpy layers. Thin links have not run on real machines, or through relays. |
 | [An order owes a step](what-an-order-owes.md), and [shown steps bind a resume](steps-that-were-shown.md) | More exits with 1. | A missing mount passes if etcd is on loopback, or the folder has files. Orders have not run with hundreds of hosts. |

@@ -77,6 +77,7 @@ The tests found the first two, and an independent tester, a model, the others. A
 - **The walk sees each way to a block.** A global that a lambda in a table named gave it an earlier layer's graph. Hence the class that raises.
 - **A tensor whose version stays is unchanged.** `gate.data.fill_()` trained another model, with exit 0. Constants are now compared before each call, and an argument with a block's `id` ends the sharing.
 - **A call is over when it returns.** A checkpoint within a block read an object again that `forward` had changed for the next, so the bits depended on the layout. A call that gets an object and leaves code for the backward pass now ends the sharing.
+  Such a block then recomputes with its own setting, as before. A plain loop would take the last block's, and only a trial's batch shows that difference.
 
 `tests/cutting/test_shared_replay.py` and the fuzzer demand equal outputs and logs from shared and single replays.
 
@@ -86,8 +87,9 @@ The tests found the first two, and an independent tester, a model, the others. A
 |---|---|---|---|---|
 | before `85f3231f` | 0 to 359 | 267 of 267 | 61, 5, 27 | 0 |
 | `85f3231f` | 400 to 959 | 403 of 404 | 121, 6, 29 | 0 |
+| `f2d985bc`, the last | 1000 to 1089 | 70 of 71 | 15, 0, 4 | 0 |
 
-That is 920 of the 2,000, and none on the four later commits. Seed 872 is still refused, as before. The fuzzer found neither of the tester's bugs.
+That is 1,010 of the 2,000. Seeds 872 and 1058, a late view of a passed tensor, are refused as before. The fuzzer found neither of the tester's bugs.
 
 Each of transformers' 204 causal types was trained as a tiny `model` with its default settings, in one process, and compared with its plain loop. 15 could not be tried.
 
