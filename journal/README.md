@@ -242,6 +242,35 @@ To understand the design, start with [gradient-sum.md](gradient-sum.md), [commit
 
 ## Open questions
 
+### The speed at the limits
+
+Each row's entry has its limit, its runs and what stands in the way. Figures from real hosts are of one run on 497, since 1,000 were refused again.
+
+| case | before | now | target |
+|---|---|---|---|
+| [A checkpoint of 36,000 shards](many-shards.md) | Healthy workers were evicted | 57 and 62 s, and a third run did not get there. They were cut off before `verify`, and had a cache that is undone since. | One a minute: **not shown** |
+| [One thin link](thin-links.md) | 4.8 times the run without it | 1.03 to 1.07, and the host is named | Met, on one machine |
+| [A restore over a thin link](thin-links-to-the-store.md) | 2.8 times the download | 1.03 to 1.07 | Met |
+| [The coordinator and all relays are lost; half the hosts](stand-ins.md) | 16 s; 18 s | 10.1 s; 16.3 s, where a step of the rest takes 10.7 | Met |
+| [A split](stand-ins.md) | 8 elections, 2 steps | 2 elections, 2 steps, where a half could make 3 | 4 steps: **missed** |
+| [Planning for 512 unequal workers](planning-budget.md) | Up to 11 s, in silence | 0.4 s on average and up to 2.9 s, while it answers | 1 s: **missed** for the hardest |
+| [The start](the-start-on-real-hosts.md) | 26.3 s on the same hosts | 24.4 to 25.3 s, in three runs | Twice 8.9 s: **missed** |
+| [A new schedule at step 300,000](late-schedules.md) | Over a minute | 2.5 to 4.5 times a plain resume | Twice: **missed** |
+| [`Job(model=...)`](shared-replay.md) | 1.2 to 2.5 times a cut by hand | 0.92 to 1.28 | 1.05: about met for plain blocks, **missed** with a cache |
+| [local-12 and llama-12](earlier-state.md#whole-copies-again) | | 1.00 and 0.98 times `d14d9341` | Met on average |
+
+- **Half the batch on 497 hosts is probably 4% slower than at `d14d9341`:** 57.9 and 53.3% of the ideal, against 60.4, 58.5 and 58.3%, [in turns](where-the-time-goes.md). The cause is unknown.
+- **On those hosts** [a stop in a failover](bugs/stop-in-a-large-failover-stalls.md) evicted 16 healthy workers. Nine hosts whose connections timed out were evicted about 30 times, which we take for the network. Three elections followed 15 s without a network, for no known reason.
+- **Not every loss of hosts is harmless yet.** A host that outlives all others behind its relay can be evicted while etcd is away. `make simulate-hard` has not run in its final form, its 1,000 hosts run without the checks of the deadline, and 6 of an earlier 12 cases passed.
+- **4,239 seeds of the simulation ran,** none with 100 workers or more, and only 40 after the last but one change to the relays. 26924 and 30000004306 still fail.
+- **Two independent testers found six bugs, five of them new with these changes.** One trained another model in silence, and one made the bits depend on the layout. Both are mended, but nobody has tried the second fix. One false stop is open.
+  Nobody has injected faults into the second updates or the checks of last passes but their author, and the simulation has only stubs for them. The shared replay has not run compiled or on a GPU.
+- **One worker with one short micro-batch is 5 to 16% slower,** since it [makes each update twice](bugs/flip-in-an-update.md).
+- **Leads:** one eviction in 13 trials came after 7.7 s for a deadline of 6, with the coordinator and 12 of 36 hosts frozen. Two rehearsals that lost the coordinator, both spares and all relays evicted after 5.4 s. A message above 64 MiB is still dropped in silence.
+  The audit with seed 9101 on a slow S3 reports P15 three times, probably for refusals that it predates. A job that switches a fault on by a file now needs `unpinned_files`, which older reproducers may lack.
+- **No GPU was free** at five requests, so the fix of the one needless wait is untested there.
+- **src/ has 96,000 lines of Python.** These changes added 6,200 and deleted 1,000.
+
 ### The fixes after 0.4.0
 
 The [known issues](../README.md#known-issues) list each open bug. This is what the fixes cost, and what they left.
@@ -250,20 +279,20 @@ The [known issues](../README.md#known-issues) list each open bug. This is what t
 |---|---|---|
 | [The cut is compared with the untouched module](untouched-module.md) | 0.5 s at the start for a tiny GPT, and 5 to 12 s for a Llama of 35 million weights on four busy cores. A model that is not on `meta` must call `init_weights` itself. | `CausalLM` is compared with `from_pretrained` only in the tests. Packing is refused for the 57 types that leak in transformers, and added tokens for four types. The search of the call stack stays, for stored runs. |
 | [A cut module's state is compared in every pass](state-not-bytecode.md) | A step took 1.35 to 1.40 times as long as with a cut by hand, at width 128. With [a shared replay](shared-replay.md) it takes 0.98 to 1.15 times, and up to 1.28 for a Llama with its cache. The target is 1.05. | A block that changes itself still replays alone, and the start grows with the square of the depth. The fuzzer ran 1,010 modules, where the target is 2,000. None was wrong in silence, and 740 of the 742 that keep the contract trained. |
-| [`after_step` is sealed](sealed-after-step.md), and [a skip needs a second machine](bugs/skip-needed-a-new-layout.md) | 0.6 ms a step for each router. | A faulty machine that leaves within 32 steps, an update without a witness and a lost finding each have an attempt left, which nobody has made. |
+| [`after_step` is sealed](sealed-after-step.md), and [a skip needs a second machine](bugs/skip-needed-a-new-layout.md) | 0.6 ms a step for each router. | A departed host's last pass is now checked, and a spare can be a witness. Nobody has tried to witness one piece at a time, or to compute the last 100 steps again after an unclean end. |
 | [A plan has a budget](planning-budget.md), and [thin links are tested](thin-links.md) | Of 1,074 random plans, 8 are over 3% slower, some several times. | The hardest plans take 2 to 3 s, where the target is 1, though the loop goes on. `usable` can hold it for 2.5 s with 500 lumpy layers. Thin links have not run on real machines, or through relays. |
 | [An order owes a step](what-an-order-owes.md), and [shown steps bind a resume](steps-that-were-shown.md) | More exits with 1. | A missing mount passes if etcd is on loopback, or the folder has files. Orders have not run with hundreds of hosts. |
 | [One table of the model's state](one-table.md) | A fork on other data needs `--sources new`, and some imports a flag. | [The store is unsigned.](bugs/store-is-unsigned.md) A distributed checkpoint that crashed between two ranks passes if a copy has lost its times. |
-| [Optional work ends no worker](optional-work.md), and every worker copies its whole state | [Within the noise](earlier-state.md), which was over the allowed 3%. Wide groups were not timed. | Hosts and coordinators still die if they cannot start some threads. One of 33 freezes ended with a SIGKILL of unknown origin, and passed later. |
+| [Optional work ends no worker](optional-work.md), and every worker copies its whole state | [About 5% of llama-12.](earlier-state.md) Wide groups were not timed. | Hosts and coordinators still die if they cannot start some threads. One of 33 freezes ended with a SIGKILL of unknown origin, and passed later. |
 | [Every example is pinned](example-pins.md), [layers act on nothing outside](outside.md), and [a check that could not run refuses](unmade-checks.md) | Up to twice the first epoch's time for a tiny job that only loads, in its first form. | Two detectors stay, for `collate`. An object that a data set keeps is pinned only by its arrays. |
 
-- **Independent testers found 26 bugs in 0.4.0, and 17 more in the first fixes,** of which 14 were new with those and 3 trained another model in silence. So each rule needs another tester. Two of the 14 are open, both refusals of sound jobs. **The pins, the rule on outside state and the checks of shards had one tester for 20 minutes, and nobody has tried any fix of those 17.**
-- **src/ has grown from 85,000 to 92,000 lines.** The rules deleted 2,900.
-- **One reproducer still exits 1, and we think that it is wrong.** It compares Gemma 4's added tokens within 3e-4, but transformers' own noise moves that loss by 5e-3. `test_added_tokens_train_as_in_transformers` takes its place, and needs an independent reader.
+- **Independent testers found 26 bugs in 0.4.0, and 17 more in the first fixes,** of which 14 were new with those and 3 trained another model in silence. So each rule needs another tester. **The pins, the rule on outside state and the checks of shards had one tester for 20 minutes, and nobody has tried any fix of those 17.**
+- **These rules added 7,000 lines to src/,** beyond the 2,900 that they deleted.
+- **One reproducer still exits 1, and we think that it is wrong.** It compares Gemma 4's added tokens within 3e-4, but transformers' own noise moves that loss by 5e-3. `test_added_tokens_train_as_in_transformers` takes its place. [An independent reader](changed-tests.md#the-speed-at-the-limits) found it as strict for that bug.
 - **Two tests can still fail on a starved machine.** `test_no_survivor_runs_a_pass_twice` did at a load of 150 on 32 cores, where a new layout was rightly preferred to a repair. The tests of balancing, offloading and evictions keep the real clock. [A reader names three more](changed-tests.md#the-fixes-after-040).
 - **Three audits of the orders alone gave one finding that is unexplained.** With seed 7503, on S3, the run went on from step 290, which no worker held, with no `restored` event (P5). By reading, a cut-off coordinator undid a step from its own copy, which the checker does not model. Nobody has verified that, so run the seed again.
   Seed 7502 held every promise. In 7501 `stop` exited 1 without need, which is fixed in the simulation, but the seed has not run again.
-- **Not run on this code:** the older reproducers, `make simulate` as a whole, the storms, the whole audit, real hosts, and the timing of local-12 and llama-12 with all fixes.
+- **Not run on this code:** the older reproducers, `make simulate` as a whole, the storms, and the whole audit.
 - **A simulated start of 200 hosts on cores of 0.3 or 0.4 times the usual speed** evicts a healthy worker, or evicts late: `Crowd(200, 0, 0.3)`, arriving within 2 s. It did so at `4148adbd` too, and was not traced.
 - **Leads, from reading:** a layer's setting that equals the id of the job's process is left out of its hash, which can refuse a resume. Also, moved data was once refused, with 0.4.0 too, since its examples carried absolute paths.
   A host that died first in an outage of the store trusts its stale note of shown steps. Clock skew can make a resume after `stop` exit 143.
@@ -281,7 +310,7 @@ The targets of 0.4, each with its figure, its bottleneck and what to try next:
 | 1.4 times `bbf2f81a` on llama-12 and 1.2 on local-12, and twice torchft in a storm | 1.38 to 1.47, and **1.07 to 1.11**; local-30 and SmolLM2 gain nothing that we can show. Over torchft: 1.26 to 1.29, and 1.05 to 1.13. In local-12's storm **1.48 to 2.18**, once [our harness left its workers in](a-fair-storm.md); llama-12's has too few faults ([the results](../benchmarks/README.md#on-one-machine)). The guards cost 9 and 6%. | The calm step, since a fault costs little beyond its host. There it is the interpreter around the passes, in many small pieces, and the one micro-batch that spot checks repeat ([limits-on-one-machine.md](limits-on-one-machine.md)). | Run llama-12's storm again with 50 steps. Explain torchft's stalls of 30 s after its lighthouse restarts. Run local-30 for more rounds, since the last series gave 1.11 to 1.13. |
 | Step 1 within 1.2 times the peer's | Over torchft: 1.4 to 1.7 on local-12, 1.75 on llama-12 and 0.5 on local-30. Over torchrun: 1.24 to 1.36 on llama-12, 1.24 to 1.44 for a module, 0.7 to 0.9 on local-12, and about 2 on one core. Resumes on several cores take 1.0 to 1.3 times as long ([starting-side-by-side.md](starting-side-by-side.md)). | The last layer's probe and the plain loop, 3 to 5 s after the survey. Each build of a module's layer records the whole model. | Let workers build and compute before the run is registered. Record a module only once in a process. |
 | A shorter all-reduce, and short steps | With its slow members spared, the tail on 128 hosts fell from 490 to 340 ms. short-64 gets 33% on fast hosts and got 43% on slow ones, against a limit of 77% ([short-steps.md](short-steps.md)). It runs 1.05, 1.05 and **0.95** times as fast as at `bbf2f81a` ([the-calm-step.md](the-calm-step.md#against-bbf2f81a)). | Hosts whose speed changes within a step, and 15 to 20 ms of a core for each megabyte. Every design left is worth 2% or less in a model. | Find why some runs of short-64 choose five stages, which were slower than six. Race the spared share on cluster-64 and with large buckets. Hand over a late member's slice during the step. |
-| GPUs | `--device cuda` passes on the stand-in, with tensors lent from device to device, and 19 of the 20 tests of `test_cuda.py` pass on one H200 with PyTorch 2.11 ([cuda.md](cuda.md)). Three of those ran out of 170 s with eight tests at once, and passed in 86 to 115 s with three. | `counts[-1] = 1` in `GradientSum._count_rows` waits for the device, which fails `test_no_pass_waits_for_the_device[gpt]`. | Use `fill_` there. Measure the speed, and bring the manual's words on GPUs up to date. |
+| GPUs | `--device cuda` passes on the stand-in, with tensors lent from device to device, and 19 of the 20 tests of `test_cuda.py` pass on one H200 with PyTorch 2.11 ([cuda.md](cuda.md)). Three of those ran out of 170 s with eight tests at once, and passed in 86 to 115 s with three. | `GradientSum._count_rows` waited for the device, which failed `test_no_pass_waits_for_the_device[gpt]`. It now uses `fill_`. | Run that test again, and measure the speed. |
 | Real pools | Two sites kept 94% of the speed at 20 Mbit/s ([sites.md](sites.md)), but a later run on a busy machine kept only 84% at 100. Nine hosts keep 90% under churn, and 87 to 89% if their memory is full, but 79 to 80% beside runs that load the disk ([newcomers-and-churn.md](newcomers-and-churn.md#a-newcomers-first-step)). 33 of 1,280 planned joins are over 3% slower, for a third holder. Large mixed pools have only been planned. | The 5 s or more that a new host takes to start, while two do the work of three. A lost site costs a restore. | Let a newcomer join in mid-step, timed on a quiet machine. Price transfers between sites, and the whole copies of a pair. |
 | No restore for one lost host, and cheap faults with a large state | 100 kills and freezes in two stages of two machines gave 12 undone steps and no restore ([earlier-state.md](earlier-state.md)). With 2 GiB, a join stalls for 1.2 to 2.4 s and a restore takes 3.2 to 4.2 s, where a copy takes 0.4 ([cost-of-a-fault.md](cost-of-a-fault.md#buckets-that-stay-and-reading-into-place)). | Building layers that are then overwritten, and a learner's last update. A stop in a stalled update outlasts [only one lost machine](bugs/two-lost-shares-in-a-stalled-update.md) of a stage. A frozen partner in an update is awaited until its eviction. | Let `CausalLM` build without drawing. Keep a large pair's whole copies off the disk. Undo a tie too. |
 | The user's own module, and a live run | `Job(model=...)` takes about 1.05 times as long for a step as a cut by hand if its blocks are small, or 1.2 if they change themselves, and starts 10 s later for 16 blocks ([shared-replay.md](shared-replay.md)). `save`, `stop`, `drain`, `evaluate` and several held-out sets work, on up to 12 hosts, and so do [distributed checkpoints](distributed-checkpoints.md). | The first host, and `plan`, run the whole module three times in one process. `CausalLM` has its own trial and its own answers for other layers. | Compare the layers side by side. Give `CausalLM` the log at the next revision of the arithmetic. |

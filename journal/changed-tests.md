@@ -2054,3 +2054,62 @@ No independent reader has seen these answers.
 
 The audit's `counter.py` names its folder of traps in `unpinned_files`, since [a flag file is now pinned](bugs/layer-acts-on-a-flag.md). No fault, limit or seed has changed.
 `test_so_it_does_if_a_script_makes_the_mount` now expects a host with a member of etcd to wait, where it expected it to begin.
+
+## The speed at the limits
+
+This covers every edit of an existing file under `tests/` from `4148adbd` to `964d2d84`. The tests were read, not run. No seed has changed, and nothing in `tests/simulation/checks/` has.
+
+### Weaker
+
+| test | what changed | as strict? |
+|---|---|---|
+| `test_late_reads.py`: `test_an_edited_example_on_a_server_stops_the_run` | With `PROMPT_CHECKS`, the job gives the checker the old examples for steps before the edit. It looks for a function's name on the stack to do so. The assertions are the same. | No. The workload was changed to avoid a race that the product now has. A late checker can end the run with exit 1 and sound steps in doubt, not with exit 2 and the example's name. The old test forbade that. |
+| `test_late_reads.py`: `test_a_spot_check_that_is_first_to_get_an_edited_example_blames_no_worker` | 4 steps, not 12. It expects exit 1 and both causes, not exit 2 and "the copy of example". It now asserts that nobody is evicted. | No. It accepts what the old test ruled out: an edit on the server may be blamed on the job. This is the stated cost of a fix for a wrong answer, but the promise is smaller. |
+| `test_open_crowds.py`, both tests, now in `test_hard_faults.py` | No longer expected failures. The faults, sizes, seeds and later limits are the same. But the new `training` waits 6 deadlines for all hosts to train, and the old one waited 3. | No. The limit for the start has doubled, and the authors' list omits that. Restore 3 for these two. |
+| `test_blame.py`: `test_a_frozen_worker_is_suspected_before_its_eviction_although_another_has_had_hiccups` | The stalls had no length. They now take 3 s, all in one step. After two hiccups the shaky worker had to be suspected. Now it must not be. | No. The workload changed and one assertion is reversed, by design. The assertion on the other, frozen worker is the same. `test_hiccups.py` demands prompt suspicion only after at most one own hiccup. |
+| `test_blame.py`: `test_false_alarms_on_many_hosts_make_the_coordinator_patient_with_all` | It gets the same 3 s stalls. The assertion is the same. | No, slightly. Any false alarms had to give patience. Now only long ones must. That follows the new rule. |
+| `simulation/test_skipping.py`: `test_a_run_whose_checkers_cannot_work_still_gets_past_the_step` | Replaced. It demanded exactly 2 attempts. Now two machines must compute each pass, in 6 layouts, the old one among them. | No for cost, and stricter for safety. Only the script's 20 deadlines limit the attempts. Add a bound. |
+| `test_late_branches.py`: `test_a_late_value_that_no_layer_watches_is_carried_or_refused` | An expected failure with 2 cases became 12 cases that must stop with a given message, and one that must train. | No in one point, and stricter in the others. It allowed only `Refused`. The new tests take any `UnbrokenError`, so exit 1 would pass too. Ask for `Refused`. |
+| `test_docs.py`: `OPEN_WITHOUT_A_TEST` | Four fixed bugs left the list. `stop-in-a-failover-overloads-the-successor` joined it. | No for that bug. It is open, may be a regression, and is excused from having a test. |
+| `test_full_stores.py`: `test_a_clean_up_deletes_side_by_side` | The stand-in for `delete` takes several paths, and calls `Files.delete`. | No, trivially. It no longer raises if a path is deleted twice. The test's own claim is checked as before. |
+
+### New tests that switch a check off
+
+| test | what changed | as strict? |
+|---|---|---|
+| `test_long_outages.py`: `test_a_newcomer_that_lacks_old_steps_commits_a_stop_only_if_nobody_else_does` | If no other worker survives, `_check_history` is replaced by a stub. | No in that case. Its last line then calls the stub, and checks nothing. The known gap in the history passes, and should be an expected failure. The other case is strict. |
+| `test_hard_faults.py`: `test_hosts_whose_stand_in_is_slow_to_get_through_are_not_evicted` | Two checks of the deadline are off. | No. Evictions may take 1.55 deadlines. Exactly the lost workers must be evicted. It replaces no test. |
+| `hard_faults.py --late`, the 1,000 hosts of `make simulate-hard` | Five checks are off, one of them the whole bookkeeping tick. Evictions and layouts get one more deadline. | No. It measures, and proves no deadline. The file still says "All checks stay on". The suite does not use the flag. By the authors' account the strict run of 500 hosts was never made. |
+| `simulation/test_skipping.py`: `test_nor_if_that_machine_is_on_every_route`, `test_it_saves_and_ends_if_no_other_machine_can_hold_a_layer` | The checks of events are off, as in an older test of that file. | Yes. They replace nothing, and assert their own outcomes. |
+
+### As strict
+
+| test | what changed | as strict? |
+|---|---|---|
+| `test_two_wrong_hosts.py` | No longer expected failures. The run must pause within the same 40 deadlines, and finish once hosts join. A steady mistake is added. | Yes, stricter. |
+| The two tests of hiccups, now in `test_hiccups.py` | Moved, without their marks. The stall is still 0.7 s in 25, and the limits are the same. The host's coordinator now freezes too. | Yes. Declaring that fault relaxes no check. |
+| `test_late_winner.py` | The same case, without its mark. It goes on to both answers of the store. | Yes, stricter. |
+| `test_long_outages.py`: `short_messages` | It no longer patches `step_log.PIECE`. | Yes. That code now reads the constant that is still patched. |
+| `simulation/test_skipping.py`: `test_such_a_run_does_not_skip_on_the_word_of_a_faulty_machine` | No mark. Exactly the faulty machine must be barred. | Yes, stricter. |
+| `test_open_slowdowns.py`: planning, the thin link, the starved coordinator | Three marks are gone. The limits are the same. `thin_the_link` now reports flows and answers speed tests. | Yes. But the harness supplies perfect measurements, so this tests only the decision. |
+| `simulation/coordinator.py` | It plans in slices, as the real server does. Only short plans are cached. | Yes. Long plans now take simulated time, so an old seed with one may take another path. |
+| `simulation/store.py` | `delete` takes several paths. Each is still a request of its own. | Yes. A fault can come between any two. |
+| `simulation/arithmetic.py`, `instrumented.py`, `transport.py`, `worker.py`, `relayed/crowds.py` | Stand-ins for new calls, and a flag that is off. | Yes. But second updates and the checks of last passes are empty stubs, so the simulation does not test them. |
+| `test_flips.py`, `test_emergency.py`, `test_token_widths.py`, `test_leftover_gaps.py`, `test_s3_as_others_leave_it.py` | Expected failures became ordinary tests, with the same cases. | Yes. |
+| `test_trainer.py`: `test_a_bit_that_flips_during_an_update_gets_no_valid_hash` | The old case with AdamW must now pass. SGD is added. An own optimizer is a new expected failure. | Yes, stricter. |
+| `test_outside.py`: `test_a_layer_that_acts_on_a_flag_is_refused`, and `jobs/outside.py` | It wanted one of two layers refused. Now the global is refused at the start, and the flag file stops the run before a changed step counts. | Yes. A running maximum is a new expected failure. |
+| `audit/jobs/counter.py` | Its folder of traps is in `unpinned_files`, to get past the new pins. | Yes. The traps, faults and judge are the same. The audit does not test those pins. |
+| `test_last_entry.py`: `test_so_it_does_if_a_script_makes_the_mount` | A host with a member of etcd must now wait. Three accepted cases are listed. | Yes, stricter. |
+| `test_faulty_machine.py`, `test_futures.py`, `job_fuzzer/module_oracle.py` | Each has one more check. | Yes, stricter. |
+| `jobs/late.py`, `copies.py`, `skipping.py`, `faulty_machine.py`, `ordinary.py` | New options, which are off by default, and a new case. | Yes. |
+| `test_styles.py`, `test_untouched_module.py` | They call `find_cuts`, the new entry to the search for cuts. | Yes. |
+| `test_in_doubt.py`, `test_update_reports.py`, `test_sweeps.py`, `test_quick_calls.py`, `test_pinned_runs.py`, `test_memory_limit.py`, `test_dcp.py`, the young clock in `test_outside.py` | Signatures, packed pins, and names that have moved. | Yes. |
+
+### An older replacement
+
+| test | what changed | as strict? |
+|---|---|---|
+| `test_added_tokens_train_as_in_transformers`, for the script `added_tokens_miss_a_second_table.py` | The same two models. The judge's new rows are the exact mean, without transformers' random noise. Losses must agree within 1e-4, not 3e-4, and the first step within 1e-5 of its value. It has 3 clipped steps in one process, not 5 unclipped ones through `unbroken run`. | Yes for this bug. New tokens come from the first step on, so a table that has not grown would show. Another test holds every table within 2e-5 of transformers' own. The script's judge is random, and the recorded spread of 5e-3 is above its tolerance. That figure was not measured again. The real command and the two later steps are no longer covered. |
+
+**What we changed after that reading.** The start among fewer than 100 hosts has 3 deadlines again. The tests of late values demand `Refused`. The old claim about an edit on a server is back, as the expected failure of [an open bug](bugs/served-edit-is-blamed-on-the-job.md).
+The stub in `test_long_outages.py` is no longer called, but that gap in the history has no expected failure. `test_skipping.py` still lacks its bound, and `PROMPT_CHECKS` stays.

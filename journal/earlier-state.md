@@ -83,6 +83,18 @@ We timed `1dd3865b` and `31c96014` alternately, with `benchmarks/local.py once`,
 
 The machine's other tenants decided these figures, so they show no gain, and cannot resolve 3%. The run with whole copies that waited about as long as two with shares was 1% below their mean on llama-12, and 2% above it on local-12. No wide group and no GPU was timed.
 
+Later, `964d2d84` ran beside `d14d9341` on a quiet machine, by `benchmarks/local.py compare`, with the cores swapped in each pair. All runs passed `verify`, with the same bits.
+
+| speed over `d14d9341`, in three pairs | each | geometric mean |
+|---|---|---|
+| local-12 | 0.983, 1.078, 0.956 | 1.00 |
+| llama-12 | 0.966, 0.954, 1.019 | 0.98 |
+| llama-12, with the copies patched out | 1.015, 1.025, 1.058 | 1.03 |
+
+So both keep 97% on average, but three of the six pairs do not. **The whole copies take about 5% of llama-12:** 280 to 335 ms of a worker's step, against 41 to 55 ms for the shares. Most of that replaces waiting.
+A worker of local-12 peaks at 574 MiB, against 504. It had 514 just before the last change to [the pages that an idle worker touches](the-start-on-real-hosts.md), which we suspect.
+An earlier series in turns gave llama-12 1.07, 0.88 and 0.90, and local-12 1.09, 0.89 and 0.93, at `cd61903c`. There the new code had busier neighbours than the old, so we ran the pairs above.
+
 **The price** is in wide groups, whose copy no longer shrinks with their width, and in `TMPDIR`: two files of a stage's size take turns. Without room for the second, the one file is overwritten after the decision.
 
 **It deleted** the shares, `needs_whole_copies` with its four cases, the timing of updates, the rule for racks, `Vote.needs_earlier`, `Decision.keeps_earlier`, and the stop's own order for writing shares.

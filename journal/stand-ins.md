@@ -73,7 +73,7 @@ On 100 real hosts at `86342a68`, with calm steps of 4.9 s, in one run:
 
 On 497 real hosts at `2d0d2cdd`, in one run, the loss of the coordinator and all relays was evicted within 4.2 s. A new step came after 10.1 s, where it had been 16 and the target is 10.3.
 After the loss of half with the coordinator it came after 16.3 s, where a step of the rest takes 10.7. **A split had two elections and only two new steps, so it misses its target of four.** The second winner was a host without workers, so that election was probably a hand-over.
-About 30 evictions in that run hit nine hosts as cut off from their peers, whose new connections timed out. [A stop in a failover](bugs/stop-in-a-failover-overloads-the-successor.md) was slower than before.
+About 30 evictions in that run hit nine hosts as cut off from their peers, whose new connections timed out. [A stop in a failover](bugs/stop-in-a-large-failover-stalls.md) was slower than before.
 
 **What each change gained.** Stand-ins alone would leave the wait of a deadline before the layout, which is the 5 s of the fourth row. We did not time the other changes singly at 500 hosts.
 Among 1,000, dialling further relays one at a time, repeating no eviction and adding no table to a backlog together brought that row's evictions from 5.1 to 4.6 s, and its layout from over 8.5 to 6.0.

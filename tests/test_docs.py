@@ -50,7 +50,7 @@ OPEN, LIMIT, NO_TEST = "Status: open", "Status: (cannot be fixed|a limit)", r"\*
 OPEN_WITHOUT_A_TEST = {
     "store-is-unsigned.md",
     "stop-in-a-large-failover-stalls.md",
-    "stop-in-a-failover-overloads-the-successor.md",
+    "thin-host-gets-its-peer-evicted.md",
     "killed-uploads-leave-parts-on-s3.md",
     "plan-is-too-hopeful-on-separate-hosts.md",
     "spot-checks-take-memory-beyond-the-plan.md",

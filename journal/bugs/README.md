@@ -170,6 +170,7 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [Two rare changes by a cut module reach no other layer](late-change-escapes-the-cut.md) | **open** |
 | [An import takes a folder whose save crashed between two ranks](import-of-a-crashed-save.md) | fixed |
 | [Without working checkers, a faulty machine's NaN can skip a sound step](skip-without-working-checkers.md) | fixed |
 | [A layer can act on whether a file exists, or on a global that every layer may set](layer-acts-on-a-flag.md) | fixed |
@@ -604,6 +605,8 @@ The README lists [all open bugs](../../README.md#known-issues).
 
 | bug | status |
 |---|---|
+| [An edit on a data server can put sound steps in doubt](served-edit-is-blamed-on-the-job.md) | **open** |
+| [A host with a very thin link can get a healthy peer evicted](thin-host-gets-its-peer-evicted.md) | **open** |
 | [A mask by length was refused as another branch](mirrored-comparison-is-another-branch.md) | fixed |
 | [Four layers that only log or guard are refused](layers-that-only-log-are-refused.md) | fixed |
 | [A resume was now and then refused for a time that its job held](short-clock-reading-is-a-setting.md) | fixed |
@@ -704,7 +707,6 @@ The README lists [all open bugs](../../README.md#known-issues).
 | [A fork would not replace the export of its first checkpoint](fork-refuses-its-own-export.md) | fixed |
 | [A store can need room for more than four checkpoints](room-for-four-is-not-always-enough.md) | **open** |
 | [An eviction is late if the coordinator fails just before it, and no election fits in the rest of the deadline](election-outlasts-the-rest-of-a-deadline.md) | **open** |
-| [A stop during a failover of 497 hosts stalled, and evicted the relays' own workers](stop-in-a-failover-overloads-the-successor.md) | **open** |
 | [A stop during a large run's failover stalled, and evicted the relays' own workers](stop-in-a-large-failover-stalls.md) | **open** |
 | [A successor whose core is full waits for lost workers for two deadlines](busy-successor-awaits-the-lost.md) | **open** |
 | [If etcd is away in a failover, evictions are late](evictions-need-etcd-in-a-failover.md) | **open** |

@@ -20,7 +20,7 @@ from tests.jobs import late_modules, ordinary
 from tests.jobs.modules import WIDTH, Base, Block, Output
 from tests.support import inprocess
 from unbroken import at_step, current_step
-from unbroken.errors import UnbrokenError
+from unbroken.errors import Refused, UnbrokenError
 from unbroken.numerics.outputs import checked_outputs
 
 
@@ -332,7 +332,7 @@ class LeavesAValueUnseen(Base):
 @pytest.mark.parametrize("way", WAYS_TO_LEAVE_A_VALUE)
 def test_a_late_value_in_an_object_that_no_layer_can_pass_on_stops_the_run(way: str) -> None:
     job = cut(job_with(partial(LeavesAValueUnseen, way)))
-    with pytest.raises(UnbrokenError, match=r"blocks\.0 leaves a value in .* that no layer can pass on"):
+    with pytest.raises(Refused, match=r"blocks\.0 leaves a value in .* that no layer can pass on"):
         inprocess.train(job)
 
 
@@ -385,8 +385,32 @@ class SharesANumber(Base):
 
 @pytest.mark.parametrize("way", ["number", "branch", "dictionary", "list", "tensor", "sum", "neighbour"])
 def test_a_late_use_of_what_an_earlier_block_has_noted_stops_the_run(way: str) -> None:
-    with pytest.raises(UnbrokenError, match="which only another layer has set"):
+    with pytest.raises(Refused, match="which only another layer has set"):
         inprocess.train(cut(job_with(partial(SharesANumber, way))))
+
+
+class SharesRawMemory(Base):
+    class Inner(Block):
+        def forward(self, x: Tensor) -> Tensor:
+            if len(x) == 1 and current_step() == 2:
+                self.raw[0] += 1
+            return super().forward(x * self.raw[0])
+
+    def __init__(self) -> None:
+        super().__init__(self.Inner)
+        self.raw = bytearray([1])
+        for block in self.blocks:
+            block.raw = self.raw
+
+    def forward(self, tokens: Tensor) -> Tensor:
+        self.raw[0] = 1
+        return super().forward(tokens)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/late-change-escapes-the-cut.md")
+def test_a_late_number_in_raw_memory_is_carried_or_refused() -> None:
+    with suppress(Refused):
+        assert_follows_its_plain_loop(job_with(partial(ordinary.seeded, SharesRawMemory)))
 
 
 def test_blocks_that_never_use_such_a_note_train() -> None:

@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from tests.support.harness import JOBS, Command, sets, unbroken
+from tests.support.open_bugs import expect, open_bug
 from tests.support.servers import S3Server
 from unbroken.checkpoint.store import open_store
 from unbroken.comm.system import REAL_SYSTEM
@@ -107,6 +108,13 @@ def test_a_spot_check_that_is_first_to_get_an_edited_example_blames_no_worker(
     run = unbroken(*line(tmp_path), "--workers", 1, *sets(steps=4), env=served, status=1)
     assert "the data set (unless its server has just changed an example)" in run.errors
     assert not run.all("evicted") and not run.all("finished")
+
+
+@open_bug("served-edit-is-blamed-on-the-job")
+def test_a_spot_check_that_is_first_to_get_an_edited_example_names_it(served: dict[str, str], tmp_path: Path) -> None:
+    (tmp_path / "edit at a spot check").write_text("2")
+    run = unbroken(*line(tmp_path), "--workers", 1, *sets(steps=4), env=served, status=None)
+    expect(run.process.returncode == 2 and "the copy of example" in run.errors, run.errors)
 
 
 def test_token_shards_on_s3_are_not_taken_for_unpinned_reads(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:

@@ -109,4 +109,5 @@ def test_a_newcomer_that_lacks_old_steps_commits_a_stop_only_if_nobody_else_does
     new.leave()
     script.wait(4 * DEADLINE)
     assert catalog.saved_steps(script.run.storage.files) == [step]
-    script.run.checks._check_history(step)
+    if others_survive:  # Otherwise nobody is left who knows the missing steps.
+        script.run.checks._check_history(step)

@@ -1,4 +1,6 @@
-"""Large runs lose their relays, half of their hosts or their network, or are split. All checks stay on.
+"""Large runs lose their relays, half of their hosts or their network, or are split.
+
+All checks stay on, except that --late turns off those of the deadline and the books.
 
     python -m tests.simulation.relayed.hard_faults --hosts 500
 
@@ -29,7 +31,7 @@ _SPARES = 2
 def training(hosts: int, seed: int = 0, fan_in: int = FAN_IN, speed: float = 1.0, quota: int = 1) -> Crowd:
     crowd = Crowd(hosts, seed, speed, fan_in=fan_in, quota=quota)
     crowd.arrive(hosts, seconds=max(hosts / 100, 1))
-    crowd.until_all_train(within=6 * DEADLINE)
+    crowd.until_all_train(within=(3 if hosts < 100 else 6) * DEADLINE)
     crowd.wait(DEADLINE / 2)
     return crowd
 
