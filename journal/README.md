@@ -264,7 +264,7 @@ Each row's entry has its limit, its runs and what stands in the way. Figures fro
 - **Not every loss of hosts is harmless yet.** A host that outlives all others behind its relay can be evicted while etcd is away. `make simulate-hard` has not run in its final form, its 1,000 hosts run without the checks of the deadline, and 6 of an earlier 12 cases passed.
 - **4,239 seeds of the simulation ran,** none with 100 workers or more, and only 40 after the last but one change to the relays. 26924 and 30000004306 still fail.
 - **Two independent testers found six bugs, five of them new with these changes.** One trained another model in silence, and one made the bits depend on the layout. Both are mended, but nobody has tried the second fix. One false stop is open.
-  Nobody has injected faults into the second updates or the checks of last passes but their author, and the simulation has only stubs for them. The shared replay has not run compiled or on a GPU.
+  Nobody has injected faults into the second updates or the checks of last passes but their author, and the simulation has only stubs for them. The shared replay has not run on a GPU, and a process that has ever compiled anything shares none, since the compiler then holds a weak reference to each module.
 - **One worker with one short micro-batch is 5 to 16% slower,** since it [makes each update twice](bugs/flip-in-an-update.md).
 - **Leads:** one eviction in 13 trials came after 7.7 s for a deadline of 6, with the coordinator and 12 of 36 hosts frozen. Two rehearsals that lost the coordinator, both spares and all relays evicted after 5.4 s. A message above 64 MiB is still dropped in silence.
   The audit with seed 9101 on a slow S3 reports P15 three times, probably for refusals that it predates. A job that switches a fault on by a file now needs `unpinned_files`, which older reproducers may lack.

@@ -30,6 +30,12 @@ NOTES = SimpleNamespace(earlier=None)
 FACTORS = weakref.WeakKeyDictionary[nn.Module, float]()
 
 
+@pytest.fixture(autouse=True)
+def _as_if_nothing_had_been_compiled(monkeypatch: pytest.MonkeyPatch) -> None:
+    """From its first use on, the compiler puts every new module into a weak table. No replay is shared then."""
+    monkeypatch.setattr("torch._dynamo.mutation_guard.GenerationTracker.tag", lambda _: None)
+
+
 class Block(nn.Module):
     def __init__(self, number: int) -> None:
         super().__init__()
