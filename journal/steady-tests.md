@@ -90,7 +90,7 @@ All were on one machine of 32 cores, while other work kept it busy, unless a row
 | 4148adbd | all, twice, with nothing else running | Passed, in 25 minutes here and on the CI server. Of the shuffled orders, 503522 passed but for one test of the docs, 640217's quick tests passed, and 861211's simulation was ended at 72% without a failure. |
 | 55918ffd | all, at a load of about 100 | 16 of 9,360 failed, in 28 minutes. 15 came from new changes. One was by chance: [an empty worker had grown](#an-empty-workers-size) to its test's limit. |
 | 738f8440 | all, at a load of about 50 | 5 of 9,385 failed, in 21 minutes. All were known from the run before, and their fixes had come too late for this one. |
-| after `964d2d84` | the quick tests, shuffled by 771203 | 1 of 5,016 failed. An earlier test had compiled something, which ends the sharing of replays in that process. The tests of sharing now undo that. |
+| after `964d2d84` | the quick tests, shuffled by 771203 | 1 of 5,016 failed. An earlier test had compiled something, which ends the sharing of replays in that process. The tests of sharing now undo that. The simulation passed in that order, and the quick tests then passed in that of 418356. |
 
 So the process tests have passed three times running, but not yet beside 16 busy processes.
 
