@@ -11,7 +11,7 @@ from torch import Tensor
 
 from unbroken.cutting.objects import MISSING, MOST_ITEMS, Path, own_attributes, set_attribute
 from unbroken.cutting.reach import Change, Finder, Node, Reach
-from unbroken.cutting.twins import Differ, may_name_an_object
+from unbroken.cutting.twins import Differ, may_be_an_address
 from unbroken.cutting.values import Absent, Values, is_flat, tensors_in
 from unbroken.numerics.update.contents import items_of, set_items
 
@@ -75,7 +75,7 @@ class GivenObjects:
         tensors = (one for one in change.added() if issubclass(type(one), Tensor))
         return (
             is_flat_all
-            and not any(map(may_name_an_object, parts))
+            and not any(map(may_be_an_address, parts))
             and len(parts) <= MOST_ITEMS
             and all(map(self._values.exact_name_of, tensors))
         )
@@ -92,7 +92,7 @@ def _may_go_by_identity(holder: Any) -> bool:
     items = holder if issubclass(type(holder), tuple) else items_of(holder)
     keys = items[::2] if issubclass(type(holder), dict) else ()
     has_plain_keys = all(is_flat(key) and not tensors_in(key) for key in keys)
-    return not has_plain_keys or any(map(may_name_an_object, (*items, *own_attributes(holder).values())))
+    return not has_plain_keys or any(map(may_be_an_address, (*items, *own_attributes(holder).values())))
 
 
 def _is_real(thing: Any) -> bool:

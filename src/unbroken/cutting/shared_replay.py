@@ -26,7 +26,7 @@ from unbroken.cutting.replay import Make, Passed, Replay
 from unbroken.cutting.shell import Reached, errors_of_the_pass, has_remembered, remembered
 from unbroken.cutting.snapshot import Snapshot
 from unbroken.cutting.state import State, undo
-from unbroken.cutting.twins import MISUSE, Differ, Twins, are_equal_constants, may_name_an_object
+from unbroken.cutting.twins import MISUSE, Differ, Twins, are_equal_constants, may_be_an_address
 from unbroken.cutting.values import Absent, is_flat, tensors_in
 from unbroken.numerics.chunk import Chunk
 from unbroken.torch_private import (
@@ -299,7 +299,7 @@ class SharedReplay(Replay):
             return own
         if kind is tuple or (kind is list and not is_for_a_unit):
             return kind([self._substitute(guest, originals, is_for_a_unit, item) for item in value])
-        if is_for_a_unit and may_name_an_object(value):
+        if is_for_a_unit and may_be_an_address(value):
             raise Differ
         if not (is_for_a_unit or is_flat(value) or (kind is slice and not tensors_in(value))):
             raise Differ

@@ -124,7 +124,7 @@ def are_equal_constants(one: Tensor, two: Tensor) -> bool:
     return one is two or torch.equal(*(t.reshape(-1).view(torch.uint8) for t in flat))
 
 
-def may_name_an_object(value: Any) -> bool:
+def may_be_an_address(value: Any) -> bool:
     """As the `id` or the hash of one of the first model's does, for which the other's would look in vain."""
     return type(value) is int and value >= _LOWEST_ADDRESS
 
